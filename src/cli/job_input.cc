@@ -46,6 +46,14 @@ bool in_background() {
 
 }  // namespace
 
+bool has_unread_input() {
+  struct stat status{};
+  if (fstat(STDIN_FILENO, &status) != 0) return false;
+  // A file that has been begun is a loop's list, or the calling script.
+  const bool is_fresh = S_ISREG(status.st_mode) && lseek(STDIN_FILENO, 0, SEEK_CUR) == 0;
+  return (is_fresh || S_ISFIFO(status.st_mode)) && bytes_waiting() > 0;
+}
+
 JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(replayed), reading_(loop, 1) {
   if (struct stat status{}; fstat(STDIN_FILENO, &status) == 0) type_ = status.st_mode & S_IFMT;
   if (type_ == S_IFREG) origin_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
@@ -84,10 +92,11 @@ Result<void> JobInput::read_more() {
   return {};
 }
 
+// Others may share the offset and have read on, so it moves only by what this command has read or taken.
 void JobInput::leave_at(uint64_t offset) {
-  take_peeked(offset);
-  if (type_ == S_IFREG && dropped_ + kept_.size() > 0)
-    lseek(STDIN_FILENO, origin_ + static_cast<off_t>(offset), SEEK_SET);
+  if (peeked_ > 0) return take_peeked(offset);
+  const uint64_t taken = dropped_ + kept_.size();
+  if (type_ == S_IFREG && taken > offset) lseek(STDIN_FILENO, -static_cast<off_t>(taken - offset), SEEK_CUR);
 }
 
 Result<std::string> JobInput::at(uint64_t offset) {

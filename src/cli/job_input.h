@@ -14,6 +14,9 @@
 
 namespace wick::cli {
 
+// Whether a file or pipe has bytes that seem to be meant for this command.
+bool has_unread_input();
+
 class JobInput {
  public:
   // With `replayed`, all of it is kept, for several attempts to read.

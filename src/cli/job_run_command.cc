@@ -69,6 +69,7 @@ class Foreground {
   std::optional<Capability> job_;
   int signalled_ = 0;
   int fatal_signal_ = 0;
+  uint64_t input_read_ = 0;  // By the attempt that has read the most.
   std::string out_;
   std::string err_;
   Signal submitted_{loop_};
@@ -119,7 +120,10 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
   const OutputSink sink = [&](const proto::Attempt& attempt, Stream stream, std::string_view bytes) {
     return noted(stream == Stream::out ? output.add(attempt, bytes) : write(stream, bytes));
   };
-  const EndSink ended = [&](const proto::Attempt& attempt) { return noted(output.end(attempt)); };
+  const EndSink ended = [&](const proto::Attempt& attempt) {
+    input_read_ = std::max(input_read_, attempt.ending().input_read());
+    return noted(output.end(attempt));
+  };
   InputSource source;
   if (process.input_open) source = [&](uint64_t offset) { return noted(input.at(offset)); };
 
@@ -155,7 +159,7 @@ Result<void> Foreground::run() {
   submitted_.notify_all();
 
   JobResult result = WICK_TRY(follow(process, input, deadline));
-  input.leave_at(result.input_read);
+  input.leave_at(input_read_);
   const bool interrupted = result.cause == proto::Ending::KILLED || result.cause == proto::Ending::SIGNALLED;
   if (signalled_ != 0 && interrupted) {
     result.status = kSignalled + signalled_;

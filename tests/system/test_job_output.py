@@ -99,3 +99,23 @@ class Reports(ClusterTest):
         for option, value in (("--env", "OUT=f{frame:04}.exr"), ("--cwd", "/f{frame}")):
             said = self.cluster.error("submit", "--frames", "1-2", option, value, "true", status=2)
             self.assertIn("would stay as it is", said)
+
+    def test_the_input_moves_on_only_by_what_the_job_has_read(self):
+        (self.cluster.scratch / "list").write_bytes(b"a\nb\nc\nd\n")
+        with open(self.cluster.scratch / "list", "rb", buffering=0) as lines:
+            with self.cluster.start("submit", "true", stdin=lines, stdout=subprocess.PIPE,
+                                    stderr=subprocess.PIPE) as submit:
+                self.assertIn(b"no standard input", submit.communicate()[1])
+            script = "echo started; until test -e go; do sleep 0.05; done"
+            with self.cluster.start("run", "sh", "-c", script, stdin=lines, stdout=subprocess.PIPE) as run:
+                run.stdout.readline()
+                lines.read(2)
+                self.cluster.run("put", "-", "/go")
+            script = "test {frame} = 2 || read line"
+            self.cluster.start("run", "--frames", "1-2", "sh", "-c", script, stdin=lines).wait()
+            self.assertEqual(lines.read(), b"c\nd\n")
+
+    def test_another_remark_does_not_hide_that_the_output_was_cut(self):
+        script = "echo x > /tmp/scratch; head -c 17000000 /dev/zero"
+        reason = wick.connect(dir=self.cluster.dir).submit(["sh", "-c", script]).wait().reason
+        self.assertRegex(reason, "/tmp/scratch.*is cut")

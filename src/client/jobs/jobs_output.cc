@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "client/jobs/frames.h"
 #include "client/jobs/jobs_calls.h"
@@ -43,8 +44,8 @@ class Reader {
   Result<void> read_so_far(const proto::Attempt& attempt);
   Result<void> read_ended(const proto::Attempt& attempt);
   Result<proto::JobNews> follow(Instant deadline);
-  // Whether some attempt wrote more than was passed on.
-  bool cut() const { return cut_; }
+  // Whether some task's last attempt wrote more than was passed on.
+  bool cut() const { return !cut_tasks_.empty(); }
 
  private:
   struct Position {
@@ -73,7 +74,7 @@ class Reader {
   const InputSource& input_;
   bool whole_;
   EndSink ended_;
-  bool cut_ = false;
+  std::set<uint32_t> cut_tasks_;
 
   std::vector<uint32_t> attempts_read_;  // By task.
   uint32_t first_open_task_ = 0;
@@ -130,12 +131,13 @@ Result<void> Reader::read_ended(const proto::Attempt& attempt) {
     const Semaphore::Held between_writes = writing_.acquire();
     position(attempt).threads.cancel();
   }
+  cut_tasks_.erase(attempt.task());
   if (attempt.ending().cause() == proto::Ending::LOST) WICK_TRY(read_pieces(attempt));
   for (const Stream stream : {Stream::out, Stream::err}) {
     const proto::Log& log = stream == Stream::out ? attempt.ending().out() : attempt.ending().err();
     const uint64_t reached = position(attempt).offsets.at(static_cast<size_t>(stream));
     const bool all_read = whole_ && reached == log.written();
-    cut_ |= log.written() > kLogLimit && !all_read;
+    if (log.written() > kLogLimit && !all_read) cut_tasks_.insert(attempt.task());
     if (whole_ && reached > kLogLimit) continue;
     WICK_TRY(read_log(client_, log, reached,
                       [&](uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); }));
@@ -296,6 +298,10 @@ Result<proto::JobNews> final_news(const Client& client, const Capability& job, I
   return news;
 }
 
+void add_reason(JobResult& result, std::string_view reason) {
+  result.reason.append(result.reason.empty() ? "" : "; ").append(reason);
+}
+
 Result<JobResult> result_with_output(const Client& client, const Capability& job,
                                      const proto::JobNews& news) {
   JobResult result = WICK_TRY(result_of(news));
@@ -307,7 +313,7 @@ Result<JobResult> result_with_output(const Client& client, const Capability& job
   Reader reader(client, job, keep, no_input);
   if (news.status().tasks() == 1) {
     WICK_TRY(reader.read_ended(news.deciding()));
-    if (reader.cut() && result.reason.empty()) result.reason = kCutReason;
+    if (reader.cut()) add_reason(result, kCutReason);
     return result;
   }
   const auto is_full = [&] { return result.out.size() + result.err.size() > kMaxKeptOutput; };
@@ -320,7 +326,7 @@ Result<JobResult> result_with_output(const Client& client, const Capability& job
   });
   if (!read && !is_full()) return fail(read.error());
   if (!read) result.out += kOutputCut;
-  if ((!read || reader.cut()) && result.reason.empty()) result.reason = kCutReason;
+  if (!read || reader.cut()) add_reason(result, kCutReason);
   return result;
 }
 
@@ -344,15 +350,15 @@ Result<JobResult> Jobs::follow(const Capability& job, const OutputSink& sink, In
                                const InputSource& input, bool whole, const EndSink& ended) {
   Reader reader(client_, job, sink, input, whole, ended);
   JobResult result = WICK_TRY(result_of(WICK_TRY(reader.follow(deadline))));
-  if (!reader.cut() || !result.reason.empty()) return result;
-  if (!whole) {
-    result.reason = kCutReason;
-    return result;
-  }
+  if (!reader.cut()) return result;
+  add_reason(result,
+             whole ? "its output was cut: past 16 MiB it must be read within a minute; write it to a file"
+                   : kCutReason);
+  if (!whole || result.cause != proto::Ending::EXITED) return result;
   proto::Ending ending;
   ending.set_cause(proto::Ending::NOT_SAVED);
   ending.set_status(result.status);
-  ending.set_reason("its output was cut: past 16 MiB it must be read within a minute; write it to a file");
+  ending.set_reason(result.reason);
   return JobResult::of(ending, result.node);
 }
 
