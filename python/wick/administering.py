@@ -9,14 +9,18 @@ from typing import Any
 from .errors import Error, OutcomeUnknown
 
 _Path = str | os.PathLike[str]
+_WRONG_USAGE = 2
 
 
 def _report(command: Sequence[str], arguments: Sequence[_Path], **options: _Path | float | None) -> Any:
     given = [f"--{name}={value}" for name, value in options.items() if value is not None]
     words = ["wick", "--json", *command, *given, *(["--", *arguments] if arguments else [])]
     done = subprocess.run(words, capture_output=True, check=False)
-    if not done.stdout:
-        raise Error("invalid", os.fsdecode(done.stderr).strip())
+    said = os.fsdecode(done.stderr).strip()
+    if done.returncode == _WRONG_USAGE:
+        raise Error("invalid", said)
+    if done.returncode < 0 or not done.stdout:
+        raise OutcomeUnknown(f"`wick` ended with status {done.returncode} and no report. {said}".strip())
     report = json.loads(done.stdout)
     if done.returncode == 0:
         return report

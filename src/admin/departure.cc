@@ -11,6 +11,7 @@
 #include "client/connect/admin.h"
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
+#include "client/names/after_change.h"
 
 namespace wick {
 namespace {
@@ -168,7 +169,8 @@ Result<void> expel_node(const Client& admin, const Folder& folder, const std::st
                 fmt::format("the roster has never listed the {} in {}, so it is left as it is", name,
                             folder.path.string()));
   }
-  return stop_and_forget(admin.session.loop(), folder, here->front());
+  return after_change(stop_and_forget(admin.session.loop(), folder, here->front()),
+                      name + " is expelled, but still in this folder; give the command again to finish");
 }
 
 Result<void> retire_server(LinuxLoop& loop, const Client& admin, const Folder& folder,
@@ -178,11 +180,12 @@ Result<void> retire_server(LinuxLoop& loop, const Client& admin, const Folder& f
   if (present_server(WICK_TRY(calls.roster()).map(), name) == nullptr)
     return expel_node(admin, folder, name, Role::server);
   WICK_TRY(calls.set_server_state(name, ServerRecord::RETIRING));
+  const std::string state = name + " goes on retiring; give the command again to finish, or with --undo";
   uint64_t fewest = UINT64_MAX;
   Instant moved = loop.now();
   for (Instant next_report = loop.now() + kReportInterval;;) {
     loop.sleep_for(kLookInterval);
-    const Survey survey = WICK_TRY(survey_cluster(loop, folder));
+    const Survey survey = WICK_TRY(after_change(survey_cluster(loop, folder), state));
     Duties duties = duties_of(survey, name);
     // The roster is read last, since a count of 0 is final only while the server is retiring.
     const Result<proto::Roster> roster = calls.roster();
@@ -190,7 +193,7 @@ Result<void> retire_server(LinuxLoop& loop, const Client& admin, const Folder& f
     if (record != nullptr && record->state() == ServerRecord::ACTIVE)
       return fail(Code::version_conflict, name + "'s retirement has been undone");
     if (roster && (record == nullptr || duties.text.empty()))
-      return expel_node(admin, folder, name, Role::server);
+      return after_change(expel_node(admin, folder, name, Role::server), state);
 
     const Instant now = loop.now();
     if (duties.count < fewest) std::tie(fewest, moved) = std::pair(duties.count, now);

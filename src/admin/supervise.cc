@@ -133,7 +133,7 @@ Result<size_t> stop_nodes(const Folder& folder, std::span<const ListedNode> node
   }
   for (const auto& [name, process] : running) {
     if (!process.wait_for_exit(kTimeToDie))
-      return fail(Code::timeout, name + " was killed, but is stuck in Linux");
+      return fail(Code::incomplete, name + " was killed, but is stuck in Linux");
   }
   return running.size();
 }

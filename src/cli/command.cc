@@ -11,6 +11,7 @@
 #include "client/connect/connect.h"
 #include "client/connect/faults.h"
 #include "client/files/file_cache.h"
+#include "client/names/after_change.h"
 #include "platform/linux/loop_set.h"
 
 namespace wick::cli {
@@ -147,11 +148,11 @@ Result<void> Command::use_cores(Session& session, size_t cores) {
 
 int Command::finish(const Result<void>& outcome, Effect effect) const {
   if (outcome) return success_status_;
-  const Error& error = outcome.error();
+  const Error error = changed_ ? after_change(outcome.error(), *changed_) : outcome.error();
   // The text may be an object's only capability.
-  if (const auto& lost = unwritten_output(); lost && effect == Effect::changes) {
+  if (const auto& lost = unwritten_output(); lost && (effect == Effect::changes || changed_)) {
     print_error(fmt::format("{}; any change that the command made stands, and it would have printed: {}",
-                            error.message, *lost));
+                            outcome.error().message, *lost));
     return kExitUnknown;
   }
   const bool unknown = error.code == Code::outcome_unknown;

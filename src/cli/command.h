@@ -98,6 +98,9 @@ class Command {
   // The exit status after success, and after a definite error.
   void exit_with(int status) { success_status_ = status; }
   void fail_with(int status) { error_status_ = status; }
+  // Says that the command has changed something, so that a later error is no definite one. See
+  // `after_change`.
+  void note_change(std::string state) { changed_ = std::move(state); }
   // Says that stdout now holds data, so that a later error must not be printed there.
   void begin_data() { data_begun_ = true; }
   // Prints the error, if any, and gives the exit status. With --json the error also goes to stdout.
@@ -115,6 +118,7 @@ class Command {
   std::optional<std::string> dir_;
   Folder folder_;
   std::optional<Duration> timeout_;
+  std::optional<std::string> changed_;
   bool json_ = false;
   bool data_begun_ = false;
   int success_status_ = 0;

@@ -7,6 +7,7 @@
 #include "admin/rekey.h"
 #include "admin/supervise.h"
 #include "cli/command.h"
+#include "cli/handout.h"
 #include "cli/output.h"
 #include "client/connect/admin.h"
 #include "client/connect/connect.h"
@@ -15,6 +16,7 @@
 #include "node/founding.h"
 #include "node/local/admin_login.h"
 #include "node/local/deployed.h"
+#include "platform/linux/offloaded.h"
 #include "servers/process/sandbox/launcher.h"
 
 namespace wick::cli {
@@ -39,6 +41,7 @@ void check_name_word(const Command& command, const std::string& name) {
 
 Result<void> start_and_report(Command& command, const Arrival& arrival, const std::string& name,
                               bool in_fleet = false) {
+  command.note_change(fmt::format("{0} has been set up; `wick node start {0}` starts it", name));
   const auto nodes = WICK_TRY(find_nodes(command.folder(), {&name, 1}));
   std::string waiting_for;
   if (!arrival.no_start) {
@@ -89,6 +92,50 @@ Result<void> prepare_settings(const Folder& folder, const Ticket& ticket) {
   return change_setting(folder, "node", ticket.name);
 }
 
+// Removes the account that an earlier try has left, unless a node has joined with it after all.
+Result<void> clear_way(Command& command, const Client& client, Handout& handout, const std::string& account) {
+  Admin admin = WICK_TRY(Admin::of(client));
+  const std::vector<proto::Account> accounts = WICK_TRY(admin.accounts());
+  const auto found = std::ranges::find(accounts, account, &proto::Account::name);
+  if (found == accounts.end()) return handout.begin();
+  if (!handout.is_second_try() ||
+      std::ranges::count(found->kinds(), std::to_underlying(ObjectKind::ticket)) == 0)
+    return {};
+  WICK_TRY(admin.remove_account(account));
+  command.note_change("the earlier ticket has ended; give the command again to finish");
+  return {};
+}
+
+Result<void> redeem(Command& command, Ticket& ticket, const ClusterAddress& cluster, uint32_t ip,
+                    Instant deadline) {
+  if (ticket.role != Role::processor) return {};
+  // For a fleet the servers judge the address that calls them, which must be the one that the node will use.
+  const auto as_node = WICK_TRY(Session::open(command.loop(), cluster, {.address = {ticket.fleet ? ip : 0}}));
+  WICK_TRY(redeem_ticket(*as_node, ticket, deadline));
+  command.note_change(
+      ticket.fleet
+          ? "the fleet has admitted this machine; give the command again to finish"
+          : fmt::format("the ticket is used up; ask for a new one, after `wick node expel {}`", ticket.name));
+  return {};
+}
+
+// The old nodes go only for a ticket that has worked. One of them may hold the new node's UDP port until
+// then.
+Result<void> leave_old_cluster(Command& command, Ticket& ticket, const ClusterAddress& cluster,
+                               const Arrival& arrival, Instant deadline) {
+  const Folder& folder = command.folder();
+  const uint32_t ip =
+      WICK_TRY(offloaded(command.loop(), [&] { return wanted_address(arrival.address, cluster.seeds); })).ip;
+  WICK_TRY(check_free({ip}));
+  // A server's folder is refused below, which must not cost the ticket.
+  if (std::ranges::count(WICK_TRY(list_nodes(folder)), Role::server, &ListedNode::role) == 0)
+    WICK_TRY(redeem(command, ticket, cluster, ip, deadline));
+  WICK_TRY(offloaded(command.loop(), [&] { return move_folder_to(folder, ticket.cluster); }));
+  if (ticket.role != Role::processor)
+    command.note_change("the folder's old nodes are forgotten; give the command again to finish");
+  return {};
+}
+
 Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster, const Arrival& arrival) {
   const Folder& folder = command.folder();
   SessionOptions options;
@@ -96,6 +143,8 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   const auto session = WICK_TRY(Session::open(command.loop(), cluster, options));
   const Instant deadline = command.loop().now() + command.timeout();
   WICK_TRY(session->locator().map(deadline));
+  const bool is_rekeyed = !check_cluster(folder, ticket);
+  if (is_rekeyed) WICK_TRY(leave_old_cluster(command, ticket, cluster, arrival, deadline));
   // Without the settings, nothing says that the folder's nodes are of this cluster.
   if (is_present(folder.settings())) WICK_TRY(forget_expelled_nodes(*session, folder, deadline));
   if (is_present(folder.node_file(ticket.name))) {
@@ -109,14 +158,11 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   WICK_TRY(address);
   // A processor's ticket works only once, so the folder must first be known to be writable.
   WICK_TRY(make_folders(folder.nodes()));
-  if (ticket.fleet) {
-    // The servers judge the address that calls them, which must be the one that the node will use.
-    const auto as_node = WICK_TRY(Session::open(command.loop(), cluster, {.address = {address->ip}}));
-    WICK_TRY(redeem_ticket(*as_node, ticket, deadline));
-  } else if (ticket.role == Role::processor) {
-    WICK_TRY(redeem_ticket(*session, ticket, deadline));
-  }
+  if (!is_rekeyed) WICK_TRY(redeem(command, ticket, cluster, address->ip, deadline));
+  const bool had_settings = is_present(folder.settings());
   WICK_TRY(prepare_settings(folder, ticket));
+  if (!had_settings && ticket.role != Role::processor)
+    command.note_change(folder.settings().string() + " has been written");
   if (ticket.role == Role::server) {
     for (const std::string& key : WICK_TRY(adopt_settings(*session, folder, ticket, command.timeout())))
       print_error(
@@ -181,18 +227,30 @@ Result<void> ticket_command(Command& command) {
   const ClientSettings settings = WICK_TRY(read_client_settings(command.folder()));
   // A ticket cannot be issued twice, so its file must be known to be writable first.
   if (path != "-" && is_present(path)) return fail(Code::exists, path + " exists; name a new file");
-  if (path != "-") WICK_TRY(replace_file(path, "", Access::owner));
+  std::optional<Handout> handout;
+  if (path != "-") {
+    handout.emplace(WICK_TRY(
+        Handout::open(path, fmt::format("the ticket of the {} {} in {}", fleet ? "fleet" : role_name(*role),
+                                        name, settings.cluster.port.text()))));
+  }
 
   auto issued = command.with_client([&](Client& client) -> Result<void> {
     if (fleet && networks.empty()) networks = WICK_TRY(networks_shared_with_servers(client));
-    Ticket ticket = WICK_TRY(fleet ? issue_fleet_ticket(client, name, networks)
-                                   : issue_ticket(client, command.folder(), *role, name));
+    // Other roles have no account, and ending a fleet's would expel any machines that it has.
+    if (handout && role == Role::processor && !fleet)
+      WICK_TRY(clear_way(command, client, *handout, processor_account(name)));
+    Result<Ticket> given = fleet ? issue_fleet_ticket(client, name, networks)
+                                 : issue_ticket(client, command.folder(), *role, name);
+    if (handout && !given && given.error().code != Code::outcome_unknown) handout->call_off();
+    Ticket ticket = WICK_TRY(std::move(given));
+    if (role == Role::processor)
+      command.note_change(fleet ? "the fleet has been added; expel it, and give the command again"
+                                : "the name is taken, but nobody has its ticket; give the command again");
     ticket.cluster = settings.cluster.port;
     ticket.seeds = lasting_seeds(settings.seed_names, *client.session.locator().known());
     const std::string text = "# A ticket for `wick join`. Keep it private.\n" + toml_text(ticket);
-    return path == "-" ? write_out(text) : replace_file(path, text, Access::owner);
+    return handout ? handout->finish(text) : write_out(text);
   });
-  if (!issued && path != "-") ::unlink(path.c_str());
   if (!issued || !fleet || path == "-") return issued;
   std::vector<std::string> texts;
   std::ranges::transform(networks, std::back_inserter(texts), network_text);
@@ -218,8 +276,7 @@ Result<void> join_command(Command& command) {
   if (ticket.role == Role::processor) WICK_TRY(process::check_sandbox());
   WICK_TRY(require_owner(command.folder()));
   const Descriptor turn = WICK_TRY(lock_folder(command.folder()));
-  if (rekeyed) WICK_TRY(move_folder_to(command.folder(), ticket.cluster));
-  WICK_TRY(check_cluster(command.folder(), ticket));
+  if (!rekeyed) WICK_TRY(check_cluster(command.folder(), ticket));
   const ClusterAddress cluster{ticket.cluster, WICK_TRY(resolve_seeds(ticket.seeds))};
 
   return command.on_loop([&]() -> Result<void> {

@@ -190,7 +190,10 @@ Result<void> export_command(Command& command) {
         return path == "-" ? Result<void>() : sync_names_in(Path(path).parent_path());
       });
     };
-    return exporter.conclude(write());
+    Result<void> written = write();
+    // A part of an archive would only be in the way of the next try.
+    if (!written && path != "-" && ::unlink(path.c_str()) == 0) return written;
+    return exporter.conclude(std::move(written));
   });
 }
 

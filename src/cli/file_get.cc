@@ -15,6 +15,7 @@
 #include "cli/output.h"
 #include "cli/own_copy.h"
 #include "cli/temporary_files.h"
+#include "client/names/after_change.h"
 #include "client/names/branch.h"
 #include "client/names/tree_progress.h"
 #include "client/names/tree_stamps.h"
@@ -143,7 +144,8 @@ Result<void> replace(const Client& client, const Entry& entry, const Path& path,
 
 Result<void> replace_alone(const Client& client, const Entry& entry, const Path& path, Progress& progress) {
   WICK_TRY(replace(client, entry, path, progress));
-  return offloaded(client.session.loop(), [&] { return sync_names_in(path.parent_path()); });
+  return after_change(offloaded(client.session.loop(), [&] { return sync_names_in(path.parent_path()); }),
+                      "the file is in place, but may not survive a loss of power");
 }
 
 // Returns its inode number.

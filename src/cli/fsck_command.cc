@@ -29,6 +29,7 @@ std::string summary(const NameCensus& census) {
 }
 
 Result<void> renumber(Command& command, const Client& client, const Capability& root) {
+  command.note_change("some files may have been mended; give the command again to finish");
   const Renumbering done = WICK_TRY(renumber_files(client, root));
   if (command.json())
     return print_json(

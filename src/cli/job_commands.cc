@@ -5,6 +5,7 @@
 #include <cstring>
 #include <map>
 
+#include "cli/job_input.h"
 #include "cli/job_options.h"
 #include "cli/output.h"
 #include "client/jobs/each.h"
@@ -92,6 +93,9 @@ OutputSink labelled_output(Command& command) {
 
 Result<void> submit_command(Command& command) {
   JobRequest request = parse_job_request(command, JobOption::Scope::queued_job);
+  if (has_unread_input())
+    print_error(
+        "a submitted job gets no standard input; put that in a file that it reads, or use `wick run`");
   return command.with_client([&](Client& client) -> Result<void> {
     WICK_TRY(request.resolve(client));
     return print_started(command, WICK_TRY(Jobs(client).submit(request.process, request.options)));
@@ -179,6 +183,7 @@ Result<void> retry_command(Command& command) {
     request.frames = frames.value_or("");
     const uint32_t tasks = WICK_TRY(request.send(client, job));
     const bool changes_needs = request.cores || request.memory || request.time_limit;
+    if (changes_needs) command.note_change("the job's needs have been changed");
     if (tasks > 0 || (changes_needs && WICK_TRY(Jobs(client).status(job)).finished() == 0))
       return print_changed(command, tasks, "retrying");
     return fail(Code::not_found,

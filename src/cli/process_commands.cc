@@ -83,6 +83,7 @@ Result<void> segment_write_command(Command& command) {
           if (!written && done > 0)
             return fail(Code::outcome_unknown, "only part was written: " + written.error().message);
           if (!written || piece.empty()) return written;
+          command.note_change("only a part has been written");
           done += piece.size();
         }
       });

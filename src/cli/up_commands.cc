@@ -54,6 +54,7 @@ Result<void> bring_up(Command& command, const LocalShape& shape) {
   LinuxLoop& loop = command.loop();
   const Instant deadline = loop.now() + command.given_timeout().value_or(kTimeToServe);
   WICK_TRY(prepare_local_cluster(loop, folder, shape));
+  command.note_change("give the command again to finish");
   // Faults end with the cluster that they were set in, however that stopped.
   const auto runs = [&](const ListedNode& node) { return node_pid(folder, node.name).has_value(); };
   const bool was_running = std::ranges::any_of(WICK_TRY(list_nodes(folder)), runs);
@@ -106,6 +107,7 @@ Result<void> down_command(Command& command) {
     const Descriptor turn = WICK_TRY(lock_folder(folder));
     const bool whole = is_made_by_up(folder);
     stopped = WICK_TRY(stop_nodes(folder, WICK_TRY(list_nodes(folder)), whole ? kStopWithCluster : SIGTERM));
+    command.note_change("the nodes have stopped");
     if (whole) WICK_TRY(replace_file(folder.stopped_mark(), "", Access::everyone));
   }
   if (command.json()) return print_json({{"stopped", stopped}});
@@ -133,9 +135,11 @@ Result<void> node_start_command(Command& command) {
       }
     }
     WICK_TRY(move_local_nodes(folder, nodes));
+    command.note_change("the new addresses stay");
   }
   return command.on_loop([&]() -> Result<void> {
     const Instant deadline = command.loop().now() + command.given_timeout().value_or(kTimeToCatchUp);
+    if (nodes.size() > 1 && !new_address) command.note_change("the other nodes may have started");
     const auto waiting_for =
         WICK_TRY(start_nodes(command.loop(), folder, nodes, Goal::nodes_ready, deadline));
     if (command.json()) return print_json({{"ready", waiting_for.empty()}, {"waiting_for", waiting_for}});
@@ -166,6 +170,7 @@ Result<void> node_restart_command(Command& command) {
       if (node.role == Role::server && node_pid(folder, node.name))
         WICK_TRY(survey_when_whole(loop, folder, deadline));
       WICK_TRY(stop_nodes(folder, {&node, 1}, SIGTERM));
+      command.note_change("the nodes up to " + node.name + " have been stopped or restarted");
       const auto waiting_for = WICK_TRY(start_nodes(loop, folder, {&node, 1}, Goal::nodes_ready, deadline));
       if (!waiting_for.empty()) return fail(Code::timeout, "restarted, but still waiting for " + waiting_for);
     }

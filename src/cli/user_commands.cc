@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cli/handout.h"
 #include "cli/output.h"
 #include "client/connect/admin.h"
 #include "client/connect/connect.h"
@@ -51,7 +52,7 @@ class NewLogin {
     return file ? std::filesystem::absolute(*file) : command_.folder().path / "logins" / (name + ".toml");
   }
 
-  Result<void> prepare() {
+  Result<Handout> prepare() {
     WICK_TRY(check_user_name(name));
     const Path to = path();
     // Reading a pipe would hang, and the new file would take the place of a device or of a link such as
@@ -63,13 +64,14 @@ class NewLogin {
       return fail(Code::exists, to.string() + " is an administrator's login; name another file with --login");
     settings_ = WICK_TRY(read_client_settings(command_.folder()));
     if (!file) WICK_TRY(require_owner(command_.folder()));
-    return make_folders(to.parent_path());
+    WICK_TRY(make_folders(to.parent_path()));
+    return Handout::open(to, "the login of " + name + " in " + settings_.cluster.port.text());
   }
 
-  Result<void> write(const Client& client, const Login& login) const {
+  std::string text_of(const Client& client, const Login& login) const {
     const LoginFile text{settings_.cluster.port,
                          lasting_seeds(settings_.seed_names, *client.session.locator().known()), login};
-    return replace_file(path(), "# A Wick login. Keep it private.\n" + toml_text(text), Access::owner);
+    return "# A Wick login. Keep it private.\n" + toml_text(text);
   }
 
   Result<void> report() const {
@@ -93,9 +95,11 @@ Result<proto::Account> find_user(Admin& admin, const std::string& name) {
   return *account;
 }
 
-Result<Entry> working_root(const Client& client, const std::string& name) {
+Result<Entry> working_root(Command& command, const Client& client, const std::string& name) {
   Names names(client);
+  const bool was_there = names.lookup(usual_root(client, name)).has_value();
   Entry root = WICK_TRY(names.mkdir_with_parents(usual_root(client, name)));
+  if (!was_there) command.note_change("/users/" + name + " has been made; give the command again to finish");
   if (const auto alive = names.directory_time(root.capability); !alive) {
     if (is_outage(alive.error())) return fail(alive.error());
     return fail(Code::exists, "/users/" + name +
@@ -105,62 +109,73 @@ Result<Entry> working_root(const Client& client, const std::string& name) {
 }
 
 // A link's rights, and whether it still works, are not the administrator's to decide here.
-Result<Capability> present_root(const Client& client, const proto::Account& user) {
+Result<Capability> present_root(Command& command, const Client& client, const proto::Account& user) {
   if (user.root().own()) {
     Result<Capability> own = present_capability(client.session, WICK_TRY(admin_pass_of(client)),
                                                 user.root().directory(), client.deadline());
     if (own || own.error().code != Code::not_found) return own;
   }
-  return WICK_TRY(working_root(client, user.name())).capability;
+  return WICK_TRY(working_root(command, client, user.name())).capability;
+}
+
+Result<void> renew(Command& command, const Client& client, const NewLogin& wanted, Handout& handout,
+                   const proto::Account& user) {
+  if (is_administrator(user))
+    return fail(Code::denied, "an administrator's passes are replaced with `wick cap revoke`");
+  const Capability root = WICK_TRY(present_root(command, client, user));
+  if (wanted.file)
+    WICK_TRY(require_nothing_to_lose(wanted.path(), [&] { return Result<uint64_t>(root.object); }));
+  const proto::Account renewed = WICK_TRY(WICK_TRY(Admin::of(client)).renew_account(wanted.name));
+  command.note_change("the old login has ended; give the command again for a new one");
+  WICK_TRY(handout.finish(wanted.text_of(client, {root, WICK_TRY(Capability::from_wire(renewed.passes(0))),
+                                                  WICK_TRY(Capability::from_wire(renewed.passes(1)))})));
+  return wanted.report();
 }
 
 }  // namespace
 
 Result<void> user_add_command(Command& command) {
   NewLogin wanted(command);
-  WICK_TRY(wanted.prepare());
+  Handout handout = WICK_TRY(wanted.prepare());
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
+    const Result<proto::Account> earlier = find_user(admin, wanted.name);
+    if (earlier && handout.is_second_try()) return renew(command, client, wanted, handout, *earlier);
+    if (earlier)
+      return fail(Code::exists,
+                  "there is already an account of that name; `wick user renew` gives it a new login");
+    if (earlier.error().code != Code::not_found) return fail(earlier.error());
     const auto own_root = [&]() -> Result<uint64_t> {
       const Result<Entry> root = Names(client).lookup(usual_root(client, wanted.name));
       if (!root && is_outage(root.error())) return fail(root.error());
       return root && root->home ? root->capability.object : 0;
     };
     if (wanted.file) WICK_TRY(require_nothing_to_lose(wanted.path(), own_root));
-    const Entry root = WICK_TRY(working_root(client, wanted.name));
-    const auto passes = WICK_TRY(
-        admin.add_account(wanted.name, {ObjectKind::file_pass, ObjectKind::run_pass}, root_at(root)));
-    const auto hand_out = [&]() -> Result<void> {
-      // Adding the account has waited for the root's revocation, if its last user has only just been removed.
-      const Capability now = WICK_TRY(working_root(client, wanted.name)).capability;
-      if (!now.same_object(root.capability))
-        return fail(Code::version_conflict, "/users/" + wanted.name + " has just been replaced: try again");
-      return wanted.write(client, {now, passes.at(0), passes.at(1)});
-    };
-    if (Result<void> written = hand_out(); !written) {
+    const Entry root = WICK_TRY(working_root(command, client, wanted.name));
+    WICK_TRY(handout.begin());
+    const auto passes =
+        admin.add_account(wanted.name, {ObjectKind::file_pass, ObjectKind::run_pass}, root_at(root));
+    if (!passes && passes.error().code != Code::outcome_unknown) handout.call_off();
+    if (!passes) return fail(passes.error());
+    command.note_change("the user has been added, but has no login; give the command again to finish");
+    // Adding the account has waited for the root's revocation, if its last user has only just been removed.
+    const Capability now = WICK_TRY(working_root(command, client, wanted.name)).capability;
+    if (!now.same_object(root.capability)) {
       // Nobody has the account's passes, so it is removed again.
-      std::ignore = admin.remove_account(wanted.name, true);
-      return written;
+      WICK_TRY(admin.remove_account(wanted.name, true));
+      return fail(Code::incomplete, "/users/" + wanted.name + " has just been replaced: try again");
     }
+    WICK_TRY(handout.finish(wanted.text_of(client, {now, passes->at(0), passes->at(1)})));
     return wanted.report();
   });
 }
 
 Result<void> user_renew_command(Command& command) {
   NewLogin wanted(command);
-  WICK_TRY(wanted.prepare());
+  Handout handout = WICK_TRY(wanted.prepare());
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
-    const proto::Account user = WICK_TRY(find_user(admin, wanted.name));
-    if (is_administrator(user))
-      return fail(Code::denied, "an administrator's passes are replaced with `wick cap revoke`");
-    const Capability root = WICK_TRY(present_root(client, user));
-    if (wanted.file)
-      WICK_TRY(require_nothing_to_lose(wanted.path(), [&] { return Result<uint64_t>(root.object); }));
-    const proto::Account renewed = WICK_TRY(admin.renew_account(wanted.name));
-    WICK_TRY(wanted.write(client, {root, WICK_TRY(Capability::from_wire(renewed.passes(0))),
-                                   WICK_TRY(Capability::from_wire(renewed.passes(1)))}));
-    return wanted.report();
+    return renew(command, client, wanted, handout, WICK_TRY(find_user(admin, wanted.name)));
   });
 }
 

@@ -3,6 +3,7 @@
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
 #include "protocol/locate.wick.h"
+#include "protocol/outage.h"
 #include "protocol/run.wick.h"
 
 namespace wick {
@@ -136,14 +137,18 @@ Result<void> Admin::grow_to(uint32_t count) {
   const auto ask = [&] {
     return proto::LocateStub(session_.kernel()).add_name_groups(pass_, wanted, {give_up});
   };
-  Result<proto::NameGroups> open = WICK_TRY(ask());
+  // An idempotent call that gets no answer does not say whether it ran, so the servers must first be in
+  // reach.
+  WICK_TRY(roster());
+  Result<proto::NameGroups> open = ask();
+  if (!open && !is_outage(open.error())) return fail(open.error());
   while (open && open->count() < count && session_.loop().now() + kGrowthPollPeriod < give_up) {
     session_.loop().sleep_for(kGrowthPollPeriod);
     open = ask();
   }
   if (open && open->count() >= count) return {};
   return fail(Code::outcome_unknown,
-              "the new groups are not open yet, and the servers carry on with them; see "
+              "the new groups are not open yet, and the servers carry on with any that they have begun; see "
               "`wick status`, or give the command again to wait");
 }
 

@@ -112,7 +112,7 @@ Result<Route> route_to(Address address) {
   return route;
 }
 
-Result<Address> choose_address(const std::optional<std::string>& given, std::span<const Address> seeds) {
+Result<Address> wanted_address(const std::optional<std::string>& given, std::span<const Address> seeds) {
   Address address = given ? WICK_TRY(resolve_seeds({&*given, 1})).front() : Address{0, kUsualUdpPort};
   // Debian gives a machine's own name a loopback address.
   const bool own_name =
@@ -123,6 +123,11 @@ Result<Address> choose_address(const std::optional<std::string>& given, std::spa
   }
   if (address.ip == 0)
     return fail(Code::invalid, "--address must be one at which the other machines reach this one");
+  return address;
+}
+
+Result<Address> choose_address(const std::optional<std::string>& given, std::span<const Address> seeds) {
+  const Address address = WICK_TRY(wanted_address(given, seeds));
   WICK_TRY(check_free(address));
   return address;
 }

@@ -29,6 +29,8 @@ Result<Route> route_to(Address address);
 
 // `given` is HOST or HOST:PORT. Without it, the address by which this machine reaches the seeds or, with no
 // seeds, its first one beyond loopback. May wait for the name service.
+Result<Address> wanted_address(const std::optional<std::string>& given, std::span<const Address> seeds);
+// The same, if it is free.
 Result<Address> choose_address(const std::optional<std::string>& given, std::span<const Address> seeds);
 
 struct OwnAddress {
