@@ -39,6 +39,8 @@ Span Job::matching(const Job& other, Span span) const {
 }
 
 uint32_t Job::deciding_task() const {
+  // The tasks that were cancelled for those failures say nothing of their own.
+  if (has_failed_too_often()) return *tasks.example_of(proto::FAILED);
   const auto first = tasks.first_in(tasks.all(), {proto::FAILED, proto::KILLED, proto::CANCELLED});
   return tasks.example_of(first ? tasks[*first].state : state()).value_or(tasks.size() - 1);
 }
