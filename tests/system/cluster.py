@@ -5,15 +5,19 @@ build folder, $WICK_KEEP keeps the clusters' folders, with their logs, and $WICK
 take minutes.
 """
 
+import ast
 import contextlib
 import functools
+import inspect
 import json
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
+import textwrap
 import time
+import traceback
 import unittest
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -40,10 +44,20 @@ T = TypeVar("T")
 Word = str | bytes | int | Path
 
 
+def last_step(test: Callable[..., None]) -> range:
+    """The lines of its last statement, not counting one that only cleans up."""
+    lines, first = inspect.getsourcelines(test)
+    step: Any = ast.parse(textwrap.dedent("".join(lines)))
+    while hasattr(step, "body"):
+        step = step.body[-1]
+    return range(first + step.lineno - 1, first + step.end_lineno)
+
+
 def known_bug(symptom: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
     """Marks a test that is expected to fail, for a case in the README's known issues or docs/limits.md.
 
-    Unlike with `expectedFailure`, a race that happens to go well does not fail the run, and a crash does.
+    Its last statement shows the symptom. Unlike with `expectedFailure`, a race that happens to go well does
+    not fail the run, and a crash or a failure of any other statement does.
     """
     def mark(test: Callable[..., None]) -> Callable[..., None]:
         @functools.wraps(test)
@@ -51,6 +65,9 @@ def known_bug(symptom: str) -> Callable[[Callable[..., None]], Callable[..., Non
             try:
                 test(self)
             except AssertionError as failure:
+                places = traceback.extract_tb(failure.__traceback__)
+                if not any(at.name == test.__name__ and at.lineno in last_step(test) for at in places):
+                    raise
                 self.skipTest(f"expected failure: {symptom}: {str(failure)[:200]}")
         return marked
     return mark
