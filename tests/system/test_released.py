@@ -150,8 +150,8 @@ class Released(ClusterTest):
         self.assertRaises(wick.Error, w.list, "/lent")
         self.assertEqual(cluster.text("run", "--", "stat", "-c", "%h", "/wick/mounted/a/one"), "3")
 
-    def test_servers_that_replay_the_old_log_agree_with_one_that_had_applied_it(self) -> None:
-        cluster = self.unpack("632b966-uneven")
+    def check_those_that_replay_agree(self, name: str) -> None:
+        cluster = self.unpack(name)
         cluster.run("up")
         cluster.run("status", "--wait", "--timeout", 120)
         # A record counts in the digests once it is written again, and members compare those in each new term.
@@ -179,3 +179,15 @@ class Released(ClusterTest):
 
     def test_632b966_after_a_kill(self) -> None:
         self.check_opens_whole("632b966-killed")
+
+    def test_1487993_after_a_clean_stop(self) -> None:
+        self.check_opens_whole("1487993-stopped")
+
+    def test_1487993_after_a_kill(self) -> None:
+        self.check_opens_whole("1487993-killed")
+
+    def test_632b966_with_a_log_that_only_one_server_had_applied(self) -> None:
+        self.check_those_that_replay_agree("632b966-uneven")
+
+    def test_1487993_with_a_log_that_only_one_server_had_applied(self) -> None:
+        self.check_those_that_replay_agree("1487993-uneven")
