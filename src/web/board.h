@@ -2,6 +2,7 @@
 // cost the cluster no more.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <mutex>
 
@@ -17,6 +18,12 @@ class Board {
     // A refused login stays refused until the servers accept it again, and not just until they fall silent.
     if (login_ || !sample.queue_error) login_ = sample.require_login();
     latest_ = std::make_shared<const watch::Sample>(std::move(sample));
+    posted_ = std::chrono::steady_clock::now();
+  }
+
+  Duration age_of_latest() const {
+    const std::scoped_lock lock(mutex_);
+    return std::chrono::steady_clock::now() - posted_;
   }
 
   std::shared_ptr<const watch::Sample> latest() const {
@@ -37,6 +44,7 @@ class Board {
  private:
   mutable std::mutex mutex_;
   std::shared_ptr<const watch::Sample> latest_;
+  std::chrono::steady_clock::time_point posted_;
   watch::History history_;
   Result<void> login_;
 };

@@ -51,6 +51,14 @@ Result<std::map<uint64_t, std::string>> user_names(const Client& client) {
 Result<Json> search_view(const Client& client, const JobFilter& filter, uint64_t before) {
   Loop& loop = client.session.loop();
   std::map<uint64_t, std::string> users = WICK_TRY(user_names(client));
+  // A part of a name will do, unless it is the whole name of a user.
+  const std::string typed = lower_case(filter.user);
+  const bool is_whole = !typed.empty() && std::ranges::any_of(users, [&](const auto& each) {
+    return lower_case(each.second) == typed;
+  });
+  const auto is_wanted = [&](const std::string& user) {
+    return is_whole ? lower_case(user) == typed : lower_case(user).contains(typed);
+  };
   const Capability pass = client.login.admin_pass.value_or(client.login.run_pass);
   proto::JobQuery query;
   query.set_before(before);
@@ -63,9 +71,7 @@ Result<Json> search_view(const Client& client, const JobFilter& filter, uint64_t
         proto::RunStub(client.session.kernel()).list_jobs(pass, query, WICK_TRY(via_run_group(client))));
     for (const proto::JobStatus& job : page.jobs()) {
       const std::string& user = users[job.account()];
-      if (!has_state(job, filter.state) || !lower_case(user).contains(lower_case(filter.user)) ||
-          !has_words(job, filter.name))
-        continue;
+      if (!has_state(job, filter.state) || !is_wanted(user) || !has_words(job, filter.name)) continue;
       found.push_back(job_summary(job));
       found.back()["user"] = user;
     }

@@ -74,7 +74,10 @@ Result<Json> view(const Request& request, const Board& board, Connection& connec
   if (request.path == "/api/state") {
     const uint64_t span =
         std::clamp<uint64_t>(WICK_TRY(number(request, "span")), 60, watch::History::kLongest / 1s);
-    return state_view(*board.latest(), board.history(span * 1s, kPlotSteps));
+    const Duration age = board.age_of_latest();
+    Json state = state_view(*board.latest(), board.history(span * 1s, kPlotSteps));
+    state["age"] = seconds(age.count());
+    return state;
   }
   return connection.run([&](Client& client) -> Result<Json> {
     if (request.path == "/api/job") return job_view(client, WICK_TRY(number(request, "id")));

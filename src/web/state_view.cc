@@ -15,6 +15,7 @@ Json each(const auto& things, auto view) {
 Json disk_view(const proto::DiskState& disk) {
   return {{"path", printable(disk.path())},
           {"state", state_name(disk)},
+          {"trouble", printable(disk.trouble())},
           {"used", {disk.total() - disk.free(), disk.total()}}};
 }
 

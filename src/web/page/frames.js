@@ -3,7 +3,7 @@ import { ask, repeat } from './api.js';
 import { byId, choice, colour, fill, fillKeyed, keyItem, make } from './dom.js';
 import { count } from './format.js';
 import { Grid } from './grid.js';
-import { showLog } from './log.js';
+import { clearLog, showLog } from './log.js';
 
 // In the order of `Progress` in run.proto.
 const STATES = ['waiting', 'running', 'succeeded', 'failed', 'killed', 'skipped', 'cancelled'];
@@ -43,7 +43,7 @@ const grid = new Grid(byId('frames'), {
     mark: MARKS[stateOf(index)],
     chosen: index === task,
   }),
-  describe: (index) => ({ title: titleOf(index), rows: { State: stateOf(index), Processor: job.nodes[index] } }),
+  describe: (index) => job && ({ title: titleOf(index), rows: { State: stateOf(index), Processor: job.nodes[index] } }),
 });
 
 byId('frames').addEventListener('keydown', (event) => {
@@ -72,7 +72,7 @@ function drawFailed() {
 }
 
 function draw() {
-  byId('job').hidden = false;
+  for (const id of ['job', 'frames-box']) byId(id).hidden = false;
   fill(byId('job-name'), job.name);
   fill(byId('job-why'), job.why);
   fill(byId('job-id'), `#${job.id} `, make('bdi', '', owner));
@@ -87,18 +87,31 @@ function draw() {
 // line in the list changes, as after `wick retry`.
 function isFreshEnough() {
   const TASKS_PER_MILLISECOND = 10;
-  return (job.finished && listAgrees) || performance.now() - readAt < job.tasks / TASKS_PER_MILLISECOND;
+  const LONGEST_REST = 3000;
+  if (byId('job').hidden || byId('job').classList.contains('stale')) return false;
+  if (job.finished && listAgrees) return true;
+  return performance.now() - readAt < Math.min(job.tasks / TASKS_PER_MILLISECOND, LONGEST_REST);
 }
 
-const look = repeat(2000, async (signal) => {
-  if (!wanted || (job?.id === wanted && !byId('job').hidden && isFreshEnough())) return;
+function drawNoJob() {
+  job = null;
+  byId('job').hidden = false;
+  byId('job').classList.remove('stale');
+  fill(byId('job-name'), `Job ${wanted}`);
+  for (const id of ['job-id', 'job-key']) fill(byId(id));
+  for (const id of ['frames-box', 'failed']) byId(id).hidden = true;
+  clearLog();
+}
+
+const look = repeat(byId('job'), 2000, async (signal) => {
+  if (!wanted || (job?.id === wanted && isFreshEnough())) return;
   const news = await ask('job', { id: wanted }, signal);
   if (news.id !== job?.id) [task, following] = [null, true];
   [job, readAt] = [news, performance.now()];
   if (following) follow();
   draw();
 }, (error) => {
-  if (job?.id !== wanted) byId('job').hidden = true;
+  if (job?.id !== wanted || error.status < 500) drawNoJob();
   fill(byId('job-why'), error.message);
 });
 

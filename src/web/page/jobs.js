@@ -17,13 +17,15 @@ function choose(id) {
 
 function cellsOf(job) {
   const { counts, tasks } = job;
+  // A row that is not refreshed must not go on counting.
+  job.seen ??= state.time;
   const status = job.paused && !job.finished ? 'paused' : job.state;
   return [
     make('span', 'name', make('bdi', '', job.name), ' ', make('span', 'note', `#${job.id} `, make('bdi', '', job.user ?? ''))),
     make('span', `note state ${status}`, status),
     bar(BAR_ORDER.map((name) => [name, counts[name] / tasks])),
     make('span', 'note', `${count(counts.succeeded + counts.skipped)} / ${count(tasks)}`),
-    make('span', 'note', duration((job.finished || state.time) - job.submitted)),
+    make('span', 'note', duration((job.finished || job.seen) - job.submitted)),
   ];
 }
 
@@ -41,7 +43,11 @@ export function showJobs(news) {
     const text = state.queue_answers ? 'No jobs yet. Queue one with wick submit.' : 'The run service does not answer.';
     fill(byId('job-list'), make('p', 'empty', search.found ? search.whyEmpty : text));
   }
-  if (chosen) showJob(chosen, [...jobs, ...state.jobs].find((job) => job.id === chosen));
+  if (chosen) showJob(chosen, state.queue_answers ? [...state.jobs, ...jobs].find((job) => job.id === chosen) : undefined);
 }
 
 onSearch(() => state && showJobs(state));
+addEventListener('hashchange', () => {
+  chosen = Number(recall('job'));
+  if (state) showJobs(state);
+});

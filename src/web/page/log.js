@@ -41,7 +41,7 @@ function draw(log, fresh) {
   if (atEnd) box.scrollTop = box.scrollHeight;
 }
 
-const look = repeat(1000, async (signal) => {
+const look = repeat(byId('log'), 1000, async (signal) => {
   if (!source) return;
   const running = last?.out && !last.attempts.find((each) => each.number === last.shown).ending;
   const place = running ? { attempt: last.shown, out: last.out.from, err: last.err.from } : { attempt: chosenAttempt };
@@ -52,6 +52,12 @@ const look = repeat(1000, async (signal) => {
   fill(byId('log-note'), error.message);
   if (!last) fill(byId('log'));
 });
+
+export function clearLog() {
+  source = null;
+  for (const id of ['log-title', 'log-note', 'attempts', 'log']) fill(byId(id));
+  look();
+}
 
 export function showLog(id, task, title) {
   fill(byId('log-title'), title);

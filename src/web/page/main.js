@@ -1,7 +1,7 @@
 // Asks for the cluster's state every two seconds, and hands it to each panel. Old news is never shown as new.
 import { ask, recall, remember, repeat, useToken } from './api.js';
 import { byId, choice, fill } from './dom.js';
-import { clock } from './format.js';
+import { clock, duration } from './format.js';
 import { showJobs } from './jobs.js';
 import { showNames } from './names.js';
 import { showPlots } from './plots.js';
@@ -9,7 +9,11 @@ import { showPool } from './pool.js';
 import { refreshTip } from './tip.js';
 
 const SPANS = { '5 min': 300, '1 hour': 3600, '1 day': 86400 };
-let span = Number(recall('span')) || 300;
+// In seconds. It allows for the time that a sample waits for a silent server.
+const OLDEST_SAMPLE = 7;
+const NO_ANSWER = 'wick web does not answer';
+let span;
+let hasTriedToken = false;
 
 function showHealth(kind, text) {
   const health = byId('health');
@@ -26,7 +30,7 @@ function chooseSpan(seconds) {
 
 function show(state) {
   const wasHidden = byId('board').hidden;
-  Object.assign(byId('board'), { hidden: false, className: '' });
+  byId('board').hidden = false;
   byId('sign-in').hidden = true;
   if (wasHidden) showNames();
   showHealth(state.troubles.length ? 'troubled' : '', state.troubles.join('  ·  ') || 'All is well');
@@ -44,20 +48,33 @@ function showFailure(error) {
   const needsToken = error.status === 401;
   byId('sign-in').hidden = !needsToken;
   if (needsToken || error.status === 403) byId('board').hidden = true;
-  byId('board').className = 'stale';
-  showHealth('lost', needsToken ? 'No valid token' : error.status ? error.message : 'wick web does not answer');
+  byId('token-refused').hidden = !hasTriedToken && !sessionStorage.getItem('token');
+  showHealth('lost', needsToken ? 'No valid token' : error.status ? error.message : NO_ANSWER);
 }
 
-const look = repeat(2000, async (signal) => show(await ask('state', { span }, signal)), showFailure);
+const look = repeat(byId('board'), 2000, async (signal) => {
+  const state = await ask('state', { span }, signal);
+  show(state);
+  if (state.age > OLDEST_SAMPLE) {
+    throw Object.assign(new Error(`No news of the cluster for ${duration(state.age)}`), { status: 503 });
+  }
+}, showFailure, () => showHealth('lost', NO_ANSWER));
+
+function tryToken(text) {
+  useToken(text);
+  hasTriedToken = true;
+  byId('token-refused').hidden = true;
+}
 
 function start() {
-  if (recall('token')) useToken(recall('token'));
+  span = Number(recall('span')) || 300;
+  if (recall('token')) tryToken(recall('token'));
   look();
 }
 
 byId('sign-in').addEventListener('submit', (event) => {
   event.preventDefault();
-  useToken(byId('token').value);
+  tryToken(byId('token').value);
   event.target.reset();
   look();
 });

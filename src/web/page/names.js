@@ -7,7 +7,8 @@ import { looksLikePicture } from './pictures.js';
 import { showPreview, thumbnail } from './preview.js';
 
 const SLASH = '2f';
-let trail = recall('path')?.split('.') ?? [];
+const linkedTrail = () => recall('path')?.split('.') ?? [];
+let trail = linkedTrail();
 let labels = [];
 let pageStarts = [];
 let chosen = null;
@@ -61,7 +62,7 @@ function draw(whyEmpty = 'This directory is empty.') {
   showPreview(previewed);
 }
 
-export const showNames = repeat(2000, async (signal) => {
+export const showNames = repeat(byId('names'), 2000, async (signal) => {
   const path = trail.join(SLASH);
   listing = await ask('list', { path, after: pageStarts.at(-1) ?? '' }, signal);
   labels = listing.path;
@@ -72,4 +73,9 @@ export const showNames = repeat(2000, async (signal) => {
 }, (error) => {
   listing = { entries: [] };
   draw(error.message);
+});
+
+addEventListener('hashchange', () => {
+  labels = [];
+  go(linkedTrail());
 });

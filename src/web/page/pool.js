@@ -39,8 +39,9 @@ const describeProcessor = (node) => describe(node, {
   Failed: count(node.failed),
 });
 
-const diskRows = ({ disks }) => Object.fromEntries(disks.filter(({ path }) => disks.length > 1 || path !== '.').map(
-  ({ path, state: kind, used }) => [path, used[1] ? `${words(kind)}, ${share(used, size)}` : words(kind)]));
+const diskRows = ({ disks }) => Object.fromEntries(
+  disks.filter(({ path, trouble }) => disks.length > 1 || path !== '.' || trouble).map(
+    ({ path, state: kind, trouble, used }) => [path, [words(kind), trouble || (used[1] && share(used, size))].filter(Boolean).join(', ')]));
 
 const describeServer = (node) => describe(node, {
   Why: node.waiting_for,
@@ -67,8 +68,9 @@ function showServers() {
   });
   const busiest = Math.max(100, ...state.servers.map((server) => server.calls));
   state.servers.forEach((server, index) => {
-    tiles[index].className = `${server.state} ${isDimmed(server) ? 'dimmed' : ''}`;
-    fill(tiles[index], make('div', 'cut', server.name), bar([['accent', server.calls / busiest]]));
+    const lacksDisk = server.state !== 'down' && server.disks.some((disk) => disk.trouble);
+    tiles[index].className = `${lacksDisk ? 'lacks-disk' : server.state} ${isDimmed(server) ? 'dimmed' : ''}`;
+    fill(tiles[index], make('div', 'cut', lacksDisk ? '! ' : '', server.name), bar([['accent', server.calls / busiest]]));
   });
 }
 

@@ -29,7 +29,7 @@ export async function showPreview(entry) {
   fill(byId('caption'));
   let failedForNow = false;
   const content = await contentOf(entry).catch((error) => {
-    failedForNow = error.status === 503 || error instanceof TypeError;
+    failedForNow = error.status >= 500 || error instanceof TypeError || error.name === 'TimeoutError';
     return note(`No preview: ${error.message}`);
   });
   if (shown !== id) return;

@@ -8,10 +8,7 @@ const FIELDS = { name: 'job-words', user: 'job-user', state: 'job-state' };
 // `found` is null while nothing is being searched for.
 export const search = { found: null, whyEmpty: '' };
 let changed = () => {};
-let before = 0;
 let wanted = PAGE;
-let questions = 0;
-let finished = true;
 
 export function onSearch(action) {
   changed = action;
@@ -19,21 +16,22 @@ export function onSearch(action) {
 
 const fields = () => Object.fromEntries(Object.entries(FIELDS).map(([key, id]) => [key, byId(id).value.trim()]));
 
-// A search that one question answers is kept up to date. A longer one is not repeated, to spare the run service.
-const look = repeat(3000, async (signal) => {
-  if (!search.found || (finished && questions > 1)) return;
+// The rows that a new pass has not reached yet stay meanwhile.
+const look = repeat(byId('jobs'), 2000, async (signal) => {
+  if (!search.found) return;
   const filter = fields();
   if (filter.state === 'any') filter.state = '';
-  let found = finished ? [] : search.found;
-  if (finished) [before, questions] = [0, 0];
-  do {
+  const found = [];
+  for (let before = 0, finished = false; !finished;) {
     const page = await ask('jobs', { ...filter, before }, signal);
-    [found, before, questions] = [[...found, ...page.jobs], page.next, questions + 1];
+    found.push(...page.jobs);
+    before = page.next;
     finished = before === 0 || found.length >= wanted;
-    Object.assign(search, { found, whyEmpty: finished ? 'No job matches.' : 'Searching…' });
-    byId('more-jobs').hidden = !finished || before === 0;
+    search.found = [...found, ...search.found.filter((job) => !finished && job.id < before)];
+    search.whyEmpty = finished ? 'No job matches.' : 'Searching…';
+    if (finished) byId('more-jobs').hidden = before === 0;
     changed();
-  } while (!finished);
+  }
 }, (error) => {
   search.whyEmpty = error.message;
   changed();
@@ -42,7 +40,7 @@ const look = repeat(3000, async (signal) => {
 function start() {
   const searching = Object.values(fields()).some(Boolean);
   Object.assign(search, { found: searching ? [] : null, whyEmpty: 'Searching…' });
-  [before, wanted, questions, finished] = [0, PAGE, 0, false];
+  wanted = PAGE;
   byId('more-jobs').hidden = true;
   byId('job-list').scrollTop = 0;
   changed();
@@ -51,6 +49,6 @@ function start() {
 
 byId('job-search').addEventListener('input', start);
 byId('more-jobs').addEventListener('click', () => {
-  [wanted, finished] = [search.found.length + PAGE, false];
+  wanted = search.found.length + PAGE;
   look();
 });

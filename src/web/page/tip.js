@@ -16,17 +16,23 @@ function show(detail, event) {
   tip.style.top = place(event.clientY, tip.offsetHeight, innerHeight);
 }
 
+function hide() {
+  showAgain = null;
+  show(null);
+}
+
 // `describe(x, y)` gives `{title, rows}` for a point of the element, or nothing.
 export function explain(element, describe) {
-  element.addEventListener('pointermove', (event) => {
+  const point = (event) => {
     const box = element.getBoundingClientRect();
     showAgain = () => show(describe(event.clientX - box.left, event.clientY - box.top), event);
     showAgain();
-  });
-  element.addEventListener('pointerleave', () => {
-    showAgain = null;
-    show(null);
-  });
+  };
+  for (const kind of ['pointermove', 'pointerdown']) element.addEventListener(kind, point);
+  // A finger leaves as it is lifted, so its detail stays until the next touch.
+  element.addEventListener('pointerleave', (event) => event.pointerType === 'touch' || hide());
 }
+
+for (const kind of ['pointerdown', 'pointercancel']) addEventListener(kind, hide, { capture: true });
 
 export const refreshTip = () => showAgain?.();
