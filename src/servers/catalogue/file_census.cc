@@ -41,10 +41,10 @@ Result<proto::FileNumbers> FileCensus::find_nameless(Call& call, const proto::Fi
   if (!found) return fail(Code::busy, found.error().message);
 
   proto::FileNumbers nameless;
-  for (const auto& [file, record] : *found) {
+  for (const auto& [file, lost] : *found) {
     nameless.add_files(file);
     if (call.capability.allows(kOwn))
-      nameless.add_capabilities(context_.keys.make(file, record.generation()).wire());
+      nameless.add_capabilities(context_.keys.make(file, lost.record.generation()).wire());
     context_.loop().yield();
   }
   return nameless;

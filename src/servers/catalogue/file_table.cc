@@ -218,16 +218,6 @@ Reference reference_in(const proto::FileReference& message) {
 
 }  // namespace
 
-uint64_t some_reference(View& view, uint64_t file, const proto::FileRecord& record) {
-  uint64_t number = 0;
-  if (record.first_reference()) return number;
-  view.scan(references_key(file), references_key(file + 1), [&](std::string_view key, std::string_view) {
-    number = file_ending(key);
-    return false;
-  });
-  return number;
-}
-
 Result<File> FileTable::create(Transaction& transaction, const proto::UploadProof& proof,
                                std::optional<Reference> reference) const {
   const bool carried = !proof.carried_bytes().empty();

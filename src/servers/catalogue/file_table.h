@@ -22,8 +22,6 @@ uint64_t run_of(View& view, ServerId server);
 // `not_found` if there is no such file.
 Result<proto::FileRecord> read_record(View& view, uint64_t file);
 bool has_reference(View& view, uint64_t file, const proto::FileRecord& record, Reference reference);
-// The number of any one of those that the record counts.
-uint64_t some_reference(View& view, uint64_t file, const proto::FileRecord& record);
 proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from, size_t limit);
 // Unlike `list_copies`, it has every file of a shared blob. Sets `cursor` for the next page; empty at the
 // end.

@@ -72,16 +72,26 @@ Result<References> Reclaimer::search(std::span<const uint64_t> files) {
   return search_names(context_, files);
 }
 
-Result<std::map<uint64_t, proto::FileRecord>> Reclaimer::find_nameless(std::span<const uint64_t> files) {
+Result<std::map<uint64_t, Reclaimer::Nameless>> Reclaimer::find_nameless(std::span<const uint64_t> files) {
+  // The search may miss an entry that is made or ends meanwhile, so the counts are read before and after it.
+  References counted;
+  for (const uint64_t& file : files) {
+    counted.merge(WICK_TRY(group_.query(
+        [&](View& view) -> Result<References> { return counted_references(view, {&file, 1}); })));
+    loop_.yield();
+  }
   const References found = WICK_TRY(search(files));
-  std::map<uint64_t, proto::FileRecord> nameless;
-  for (const uint64_t file : files) {
-    if (const auto first = found.lower_bound({file, 0}); first != found.end() && first->first == file)
-      continue;
-    // Its last name may have ended during the search.
-    const auto record = group_.query([&](View& view) { return read_record(view, file); });
-    if (!record && record.error().code != Code::not_found) return fail(record.error());
-    if (record && counts_a_name(*record)) nameless.emplace(file, *record);
+  std::map<uint64_t, Nameless> nameless;
+  for (const auto& reference : counted) {
+    if (found.contains(reference)) continue;
+    WICK_TRY(group_.read([&](View& view) -> Result<void> {
+      const auto [file, number] = reference;
+      const auto record = read_record(view, file);
+      if (!record || !has_reference(view, file, *record, {group_.id(), number})) return {};
+      nameless[file].record = *record;
+      nameless[file].references.insert(number);
+      return {};
+    }));
     loop_.yield();
   }
   return nameless;

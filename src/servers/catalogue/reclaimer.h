@@ -26,8 +26,12 @@ class Reclaimer {
   [[noreturn]] void run();
   // Blocks until the holds are committed.
   Result<void> hold(const std::vector<uint64_t>& orphans);
-  // Those of the files that count a name, although no entry has one.
-  Result<std::map<uint64_t, proto::FileRecord>> find_nameless(std::span<const uint64_t> files);
+  struct Nameless {
+    proto::FileRecord record;
+    std::set<uint64_t> references;
+  };
+  // Those of the files that count references which no entry has, live or in history.
+  Result<std::map<uint64_t, Nameless>> find_nameless(std::span<const uint64_t> files);
 
  private:
   // As `search_names`. It waits its turn, since a new search would end the last.

@@ -57,6 +57,21 @@ std::vector<uint64_t> doubted_files(View& view, uint64_t& after, size_t limit) {
   return files;
 }
 
+References counted_references(View& view, std::span<const uint64_t> files) {
+  References counted;
+  for (const uint64_t file : files) {
+    const auto record = read_record(view, file);
+    if (!record || !counts_a_name(*record)) continue;
+    if (record->first_reference()) counted.emplace(file, 0);
+    if (record->other_references() == 0) continue;
+    view.scan(references_key(file), references_key(file + 1), [&](std::string_view key, std::string_view) {
+      counted.emplace(file, file_ending(key));
+      return true;
+    });
+  }
+  return counted;
+}
+
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files) {
   References found;
   ++context.loop().counter("files_searches_total");

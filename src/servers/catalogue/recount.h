@@ -29,6 +29,8 @@ inline constexpr size_t kFilesPerSearch = 16384;
 
 // Pairs of a file and the number of a reference.
 using References = std::set<std::pair<uint64_t, uint64_t>>;
+// Those that the files count. A bare file needs no name, so it gives none.
+References counted_references(View& view, std::span<const uint64_t> files);
 // For one or more files of one group. It finds every entry that exists throughout the search, however it is
 // renamed.
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files);

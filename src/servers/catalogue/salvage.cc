@@ -7,6 +7,7 @@
 #include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/salvage_entries.h"
 #include "servers/catalogue/stray_copies.h"
 #include "servers/common/growth.h"
 #include "servers/storage/records.wick.h"
@@ -14,10 +15,9 @@
 namespace wick::files {
 namespace {
 
-constexpr Duration kCallTime = 5s;
+constexpr Duration kTellingTime = 5s;
 constexpr Duration kFirstPause = 250ms;
 constexpr Duration kLongestPause = 1min;
-constexpr Duration kPagePause = 5ms;  // The pause gives callers priority.
 constexpr size_t kRecordsPerPage = 1024;
 constexpr size_t kReinstatedAtOnce = 32;
 
@@ -53,15 +53,6 @@ bool is_given_up(View& view, uint64_t file) {
   return lies_in(gaps(view), file) && !view.get(record_key(file)) && !view.get(reinstated_key(file));
 }
 
-// What cannot be mended is left for `wick fsck` to report.
-Result<void> unless_hopeless(const Result<proto::Nothing>& mended, uint64_t object) {
-  if (mended) return {};
-  const Code code = mended.error().code;
-  if (code != Code::denied && code != Code::exists && code != Code::invalid) return fail(mended.error());
-  spdlog::warn("cannot mend the name of object {:016x}: {}", object, mended.error().message);
-  return {};
-}
-
 }  // namespace
 
 bool may_lack_records(View& view) {
@@ -75,8 +66,6 @@ void note_numbers_given_up(Transaction& transaction) {
   transaction.put(std::string(kGapKeys) + big_endian(skipped), open_gap(transaction).SerializeAsString());
   transaction.put(kSkipUsedKey, big_endian(skipped));
 }
-
-Via Salvage::to(GroupId group) const { return context_.to_group(group, context_.loop().now() + kCallTime); }
 
 void Salvage::run() {
   for (Duration pause = kFirstPause;;) {
@@ -129,8 +118,8 @@ Result<void> Salvage::salvage() {
                           [&](size_t index) { return reinstate(*files[index]); }));
     adopted = adopt_stray_copies(context_, group_);
     WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
-      WICK_TRY(
-          proto::LedgerStub(context_.kernel()).tell_of_loss(context_.keys.server_pass(), all, to(group)));
+      const Via via = context_.to_group(group, context_.loop().now() + kTellingTime);
+      WICK_TRY(proto::LedgerStub(context_.kernel()).tell_of_loss(context_.keys.server_pass(), all, via));
       return {};
     }));
     if (adopted) {
@@ -143,6 +132,7 @@ Result<void> Salvage::salvage() {
   }
   const Result<void> rehomed = rehome(found);
   WICK_TRY(shelter_nameless(found));
+  WICK_TRY(salvage_entries(context_, group_.id()));
   WICK_TRY(Result<void>(rehomed));
   done.set_total(all.skipped());
   if (!adopted) done.set_searching(own);
@@ -164,37 +154,24 @@ Result<Salvage::Survey> Salvage::survey() {
   Survey survey;
   const auto take = [&](const proto::Mentions& page) {
     for (const proto::NamedFile& file : page.files()) {
-      survey.named.push_back(file.file());
+      survey.named.emplace_back(file.file(), file.reference());
       if (!lies_in(lost, file.file())) continue;
       // An older generation would bring back capabilities that have been revoked.
       proto::NamedFile& latest = survey.given_up[file.file()];
       if (file.generation() >= latest.generation()) latest = file;
+    }
+    for (const proto::CountedName& name : page.names()) {
+      if (name.set() != 0) survey.hard_linked.insert(name.file());
     }
     for (const proto::DirectoryHome& home : page.homes()) {
       home.name().empty() ? void(survey.records[home.directory()] = home)
                           : void(survey.homes.emplace(home.directory(), home));
     }
   };
-  const proto::MendingStub stub(context_.kernel());
   proto::GivenUpFiles wanted;
   wanted.set_group(group_.id());
   wanted.mutable_sequences()->Add(lost.begin(), lost.end());
-  // All groups must be noting renames before any is read.
-  std::map<GroupId, proto::MentionsCursor> cursors;
-  WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
-    proto::MentionsCursor cursor = WICK_TRY(stub.begin(context_.keys.server_pass(), wanted, to(group)));
-    cursors[group] = std::move(cursor);
-    return {};
-  }));
-  WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
-    if (!cursors.contains(group)) return fail(Code::busy, "a group has been added meanwhile");
-    for (proto::MentionsCursor cursor = cursors[group];; context_.loop().sleep_for(kPagePause)) {
-      const proto::Mentions page = WICK_TRY(stub.list(context_.keys.server_pass(), cursor, to(group)));
-      take(page);
-      if (page.next().empty()) return {};
-      cursor.set_from(page.next());
-    }
-  }));
+  WICK_TRY(calls_.list(wanted, take));
   context_.loop().offload([&] { std::ranges::sort(survey.named); });
   return survey;
 }
@@ -220,21 +197,19 @@ Result<void> Salvage::reinstate(proto::NamedFile file) {
 // One directory's mending may have to wait for that of one above it, so a failure does not stop the rest.
 Result<void> Salvage::rehome(const Survey& survey) {
   Result<void> all;
-  const auto ask = [&](const proto::DirectoryHome& suspect) {
-    const auto mended =
-        proto::MendingStub(context_.kernel()).rehome(context_.keys.server_pass(), suspect, to(group_.id()));
-    if (Result<void> one = unless_hopeless(mended, suspect.directory()); !one) all = std::move(one);
+  const auto ask = [&](auto operation, const proto::DirectoryHome& suspect) {
+    if (auto one = calls_.mend(group_.id(), operation, suspect, suspect.directory()); !one)
+      all = std::move(one);
   };
   for (size_t seen = 0; const auto& [directory, record] : survey.records) {
     const auto [first, end] = survey.homes.equal_range(directory);
     for (auto home = first; home != end; ++home) {
-      if (home->second.parent() != record.parent()) ask(home->second);
+      if (home->second.parent() != record.parent()) ask(&proto::MendingStub::rehome, home->second);
     }
+    if (first == end) ask(&proto::MendingStub::rehome, record);
+    // One group's records are all of one moment, so a loop passes through at least two groups.
+    if (group_of(record.parent()) != group_.id()) ask(&proto::MendingStub::break_loop, record);
     if (++seen % kRecordsPerPage == 0) context_.loop().yield();
-    if (first != end) continue;
-    proto::DirectoryHome homeless;
-    homeless.set_directory(directory);
-    ask(homeless);
   }
   return all;
 }
@@ -243,11 +218,14 @@ Result<void> Salvage::shelter_nameless(const Survey& survey) {
   std::vector<uint64_t> suspects;
   uint64_t after = 0;
   do {
-    const auto doubted = WICK_TRY(group_.query([&](View& view) -> Result<std::vector<uint64_t>> {
-      return doubted_files(view, after, kRecordsPerPage);
+    const References counted = WICK_TRY(group_.query([&](View& view) -> Result<References> {
+      return counted_references(view, doubted_files(view, after, kRecordsPerPage));
     }));
-    for (const uint64_t file : doubted) {
-      if (!std::ranges::binary_search(survey.named, file)) suspects.push_back(file);
+    for (const auto& reference : counted) {
+      const uint64_t file = reference.first;
+      // Any of a file's hard links is as good as the one that it has lost.
+      if (std::ranges::binary_search(survey.named, reference) || survey.hard_linked.contains(file)) continue;
+      if (suspects.empty() || suspects.back() != file) suspects.push_back(file);
     }
     if (after == 0 || suspects.size() + kRecordsPerPage > kFilesPerSearch)
       WICK_TRY(shelter(std::exchange(suspects, {})));
@@ -258,16 +236,15 @@ Result<void> Salvage::shelter_nameless(const Survey& survey) {
 
 Result<void> Salvage::shelter(std::span<const uint64_t> suspects) {
   const auto nameless = WICK_TRY(reclaimer_.find_nameless(suspects));
-  for (const auto& [number, record] : nameless) {
+  for (const auto& [number, lost] : nameless) {
     proto::NamedFile file;
     file.set_file(number);
-    file.set_size(record.size());
-    file.set_content(record.content());
-    file.set_reference(WICK_TRY(
-        group_.query([&](View& view) -> Result<uint64_t> { return some_reference(view, number, record); })));
-    const auto mended =
-        proto::MendingStub(context_.kernel()).shelter(context_.keys.server_pass(), file, to(group_.id()));
-    WICK_TRY(unless_hopeless(mended, number));
+    file.set_size(lost.record.size());
+    file.set_content(lost.record.content());
+    for (const uint64_t reference : lost.references) {
+      file.set_reference(reference);
+      WICK_TRY(calls_.mend(group_.id(), &proto::MendingStub::shelter, file, number));
+    }
   }
   return {};
 }

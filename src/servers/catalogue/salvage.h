@@ -3,7 +3,9 @@
 //
 //   A file that has a name, but whose record was given up, gets the record back from that entry.
 //   A file whose holders both lack it is looked for on the other servers.
-//   A file or directory that has lost its last name gets one in /lost+found.
+//   A file, directory, symlink or link that has lost its name gets one in /lost+found.
+//   So does one directory of each loop.
+//   A link set gets one member for each name that its file has.
 //   A directory with two home entries keeps one, and the other becomes a link.
 //
 // No revocation is undone, even one that is half lost: the administrator recovers such a name.
@@ -12,8 +14,8 @@
 
 #include <map>
 
+#include "servers/catalogue/mending_calls.h"
 #include "servers/catalogue/reclaimer.h"
-#include "servers/common/mending.wick.h"
 
 namespace wick::files {
 
@@ -34,7 +36,8 @@ class Salvage {
 
  private:
   struct Survey {
-    std::vector<uint64_t> named;  // In rising order.
+    std::vector<References::value_type> named;  // In rising order.
+    std::set<uint64_t> hard_linked;
     std::map<uint64_t, proto::NamedFile> given_up;
     std::map<uint64_t, proto::DirectoryHome> records;  // By directory.
     std::multimap<uint64_t, proto::DirectoryHome> homes;
@@ -47,11 +50,11 @@ class Salvage {
   Result<void> shelter(std::span<const uint64_t> suspects);
   Result<void> rehome(const Survey& survey);
   Result<void> record(const proto::Salvaged& done);
-  Via to(GroupId group) const;
 
   ServerContext& context_;
   Group& group_;
   Reclaimer& reclaimer_;
+  MendingCalls calls_{context_};
   bool wanted_ = false;
   Signal woken_;
 };

@@ -20,6 +20,7 @@ inline constexpr std::string_view kParts = "c";
 inline constexpr std::string_view kDirectories = "d";
 inline constexpr std::string_view kEntries = "e";
 inline constexpr std::string_view kFences = "f";
+inline constexpr std::string_view kHandovers = "g";
 inline constexpr std::string_view kHistory = "h";
 inline constexpr std::string_view kReservations = "i";
 inline constexpr std::string_view kClaims = "j";
@@ -56,6 +57,10 @@ inline std::string last_save(uint64_t object, uint64_t saver) {
 // A removed directory has a record of its own here, with no name.
 inline std::string history(uint64_t object, std::string_view name, uint64_t version) {
   return within(kHistory, object, name) + '\0' + big_endian(version);
+}
+
+inline std::string handover(uint64_t object, std::string_view name, uint64_t version) {
+  return history(object, name, version).replace(0, kHistory.size(), kHandovers);
 }
 
 // What all the name's versions begin with; with no name, all the directory's.

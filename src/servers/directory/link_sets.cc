@@ -65,6 +65,15 @@ stored::Link placed_by(const stored::Step& step, stored::Link link) {
   return link;
 }
 
+stored::Step renewal_of(uint64_t directory, const std::string& name, const stored::Entry& entry) {
+  stored::Step step;
+  step.set_object(directory);
+  step.set_name(name);
+  step.set_planned(entry.version());
+  step.mutable_put()->set_set_attributes(true);
+  return step;
+}
+
 void plan_joining(stored::Step& put, const stored::Link& link, stored::Step& joining) {
   put.mutable_put()->set_links(kSeveralNames);
   *put.mutable_put()->mutable_link() = link;

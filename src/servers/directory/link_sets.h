@@ -17,6 +17,8 @@ namespace wick::directory {
 stored::Link new_link(NameGroup& names, const stored::Link& like);
 // Has the put's entry join, in one step with the others that the plan has just added to the same set.
 void plan_joining(stored::Step& put, const stored::Link& link, stored::Step& joining);
+// An old name gets a new version along with a new name, so that no save or change of mode can miss that one.
+stored::Step renewal_of(uint64_t directory, const std::string& name, const stored::Entry& entry);
 // The member, at the step's name.
 stored::Link placed_by(const stored::Step& step, stored::Link link);
 

@@ -1,6 +1,7 @@
 #include "servers/directory/machine.h"
 
 #include "servers/directory/claims/claim_commands.h"
+#include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
@@ -180,7 +181,9 @@ void Machine::finish(Transaction& transaction, const stored::PartOutcome& outcom
   const std::string key = key::part(outcome.id());
   const auto part = get_record<stored::PreparedPart>(transaction, key);
   if (!part) return;
-  Steps(names_, transaction, format).finish(part->step(), outcome.ticket() == part->ticket());
+  const bool commits = outcome.ticket() == part->ticket();
+  if (commits) note_handover(transaction, part->step());
+  Steps(names_, transaction, format).finish(part->step(), commits);
   transaction.erase(key);
   names_.released();
 }

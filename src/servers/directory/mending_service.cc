@@ -3,62 +3,26 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
+#include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/mentions.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
 namespace {
 
-constexpr size_t kPageSize = 512;
 constexpr std::string_view kShelterName = "lost+found";
-static_assert(key::kParts < key::kDirectories && key::kDirectories < key::kEntries &&
-              key::kEntries < key::kHistory);
 
-proto::DirectoryHome& add_home(proto::Mentions& page, uint64_t directory, uint64_t parent) {
-  proto::DirectoryHome& home = *page.add_homes();
-  home.set_directory(directory);
-  home.set_parent(parent);
-  return home;
+std::string name_in_shelter(const stored::Entry& entry) {
+  const std::string name = fmt::format("{}-{:016x}", kind_name(kind_of(entry)),
+                                       is_only_an_entry(entry) ? entry.serial() : entry.object());
+  return entry.reference() == 0 ? name : fmt::format("{}-{:x}", name, entry.reference());
 }
 
-std::string name_in_shelter(uint64_t object) {
-  const bool is_file = wick::kind_of(object) == ObjectKind::file;
-  return fmt::format("{}-{:016x}", kind_name(is_file ? EntryKind::file : EntryKind::directory), object);
-}
-
-void add_file(proto::Mentions& page, const stored::Entry& entry) {
-  if (kind_of(entry) != EntryKind::file) return;
-  proto::NamedFile& file = *page.add_files();
-  file.set_file(entry.object());
-  file.set_reference(entry.reference());
-  file.set_generation(entry.generation());
-  file.set_size(entry.size());
-  file.set_content(entry.content());
-}
-
-void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string_view key,
-                 std::string_view value) {
-  if (key.starts_with(key::kDirectories)) {
-    const auto directory = parse_record<stored::Directory>(value);
-    const uint64_t object = key::directory_in(key, own);
-    if (own != wanted || directory.removed() || object == kRootDirectory) return;
-    add_home(page, object, directory.parent());
-    return;
-  }
-  if (key.starts_with(key::kParts)) {
-    const stored::Entry entry = parse_record<stored::PreparedPart>(value).step().put().entry();
-    if (group_of(entry.object()) == wanted) add_file(page, entry);
-    return;
-  }
-  const bool live = key.starts_with(key::kEntries);
-  if (!live && !key.starts_with(key::kHistory)) return;
-  const auto entry =
-      live ? parse_record<stored::Entry>(value) : parse_record<stored::PastEntry>(value).entry();
-  if (entry.object() == 0 || group_of(entry.object()) != wanted) return;
-  if (live && entry.home())
-    add_home(page, entry.object(), key::directory_in(key, own))
-        .set_name(std::string(key.substr(key::kPrefixSize)));
-  add_file(page, entry);
+bool is_directory(uint64_t object) {
+  return wick::kind_of(object) == ObjectKind::directory && group_of(object) >= kFirstNameGroup;
 }
 
 void add_move(Plan& plan, uint64_t directory, uint64_t into) {
@@ -94,26 +58,24 @@ Result<proto::MentionsCursor> MendingService::begin(Call& /*call*/, const proto:
 }
 
 Result<proto::Mentions> MendingService::list(Call& /*call*/, const proto::MentionsCursor& cursor) {
-  return names_.group().query([&](View& view) -> Result<proto::Mentions> {
-    proto::Mentions page;
-    size_t seen = 0;
-    view.scan(std::max<std::string_view>(cursor.from(), key::kParts), prefix_end(key::kHistory),
-              [&](std::string_view key, std::string_view value) {
-                if (seen++ < kPageSize) {
-                  add_mention(page, names_.id(), cursor.group(), key, value);
-                } else {
-                  page.set_next(std::string(key));
-                }
-                return page.next().empty();
-              });
-    // The listing is looked up only now, since the scan may have blocked.
-    const auto found = names_.searches().for_mending.find(cursor.group());
-    if (found == names_.searches().for_mending.end() || found->second.id != cursor.listing())
-      return fail(Code::not_found, "the listing has been given up");
-    if (!page.next().empty()) return page;
-    for (const auto& [file, entry] : found->second.renamed) add_file(page, entry);
-    return page;
-  });
+  return names_.group().query([&](View& view) { return list_mentions(names_, view, cursor); });
+}
+
+Result<proto::Nothing> MendingService::carry_out(Plan plan, Call& call) {
+  plan.reply.emplace();
+  return coordinator_.carry_out<proto::Nothing>(std::move(plan), call, {});
+}
+
+Result<proto::Nothing> MendingService::shelter_handover(Call& call, const proto::Handover& handover) {
+  if (!handover.key().starts_with(key::kHandovers)) return fail(Code::invalid, "that is not a handover");
+  stored::Entry entry = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Entry> {
+    return get_record<stored::PastEntry>(view, handover.key()).value_or(stored::PastEntry()).entry();
+  }));
+  if (entry.version() == 0) return proto::Nothing();
+  entry.clear_link();
+  entry.clear_links();
+  WICK_TRY(names_.persist([&] { return put_in_shelter(call, entry); }));
+  return proto::Nothing();
 }
 
 Result<proto::Nothing> MendingService::shelter(Call& call, const proto::NamedFile& file) {
@@ -129,9 +91,6 @@ Result<proto::Nothing> MendingService::shelter(Call& call, const proto::NamedFil
 }
 
 Result<proto::Nothing> MendingService::rehome(Call& call, const proto::DirectoryHome& suspect) {
-  const auto is_directory = [](uint64_t object) {
-    return wick::kind_of(object) == ObjectKind::directory && group_of(object) >= kFirstNameGroup;
-  };
   if (!is_directory(suspect.directory()) || suspect.directory() == kRootDirectory ||
       (!suspect.name().empty() && !is_directory(suspect.parent())))
     return fail(Code::invalid, "that is not a directory with a parent");
@@ -169,6 +128,48 @@ Result<void> MendingService::mend_directory(Call& call, const proto::DirectoryHo
   return put_in_shelter(call, std::move(entry));
 }
 
+// The directory and its ancestors, if those lead back to it. Otherwise nothing.
+Result<std::vector<uint64_t>> MendingService::loop_through(uint64_t directory) {
+  std::vector<uint64_t> chain;
+  uint64_t ancestor = directory;
+  for (std::set<uint64_t> seen; ancestor != kRootDirectory && seen.insert(ancestor).second;) {
+    const proto::Inspection found = WICK_TRY(names_.inspect(ancestor));
+    if (!found.exists()) break;
+    chain.push_back(std::exchange(ancestor, found.directory().parent()));
+    names_.loop().yield();  // A tree may have any depth.
+  }
+  if (ancestor != directory) chain.clear();
+  return chain;
+}
+
+Result<proto::Nothing> MendingService::break_loop(Call& call, const proto::DirectoryHome& suspect) {
+  const uint64_t object = suspect.directory();
+  if (!is_directory(object)) return fail(Code::invalid, "that is not a directory");
+  WICK_TRY(names_.persist([&]() -> Result<void> {
+    const std::vector<uint64_t> loop = WICK_TRY(loop_through(object));
+    if (loop.size() < 2) return {};
+    // Every group of the loop comes upon it. They all choose the lowest directory with a parent elsewhere.
+    for (size_t index = 1; index < loop.size(); ++index) {
+      if (loop[index] < object && group_of(loop[index]) != group_of(loop[(index + 1) % loop.size()]))
+        return {};
+    }
+    // Moves during a climb can look like a loop.
+    if (WICK_TRY(loop_through(object)) != loop) return held_up();
+    proto::InspectRequest request;
+    request.set_object(loop[1]);
+    request.set_home_of(object);
+    const proto::Inspection home = WICK_TRY(names_.inspect(request));
+    if (!home.has_entry()) return held_up();
+    Plan plan;
+    stored::Step& leaving = plan.add(loop[1]);
+    leaving.set_name(home.name());
+    leaving.set_planned(home.entry().version());
+    leaving.mutable_remove()->set_moves(true);
+    return put_in_shelter(call, home.entry(), std::move(plan));
+  }));
+  return proto::Nothing();
+}
+
 // A directory with no home entry cannot be moved or removed, so that answer stays true.
 Result<bool> MendingService::has_home(uint64_t directory, uint64_t parent) {
   const auto look = [&]() -> Result<bool> {
@@ -191,11 +192,11 @@ Result<bool> MendingService::has_home(uint64_t directory, uint64_t parent) {
 
 // The entry has the first generation, so it is dead if the object was ever revoked. Nothing shows whether
 // those who can read the shelter were meant to keep their access.
-Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry) {
+Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry, Plan plan) {
   const uint64_t shelter = WICK_TRY(find_shelter());
-  const std::string name = name_in_shelter(entry.object());
-  entry.set_serial(names_.loop().random_below(INT64_MAX) + 1);
-  Plan plan;
+  const std::string name = name_in_shelter(entry);
+  entry.clear_generation();
+  if (entry.serial() == 0) entry.set_serial(names_.loop().random_below(INT64_MAX) + 1);
   stored::Step& step = plan.add(shelter);
   step.set_name(name);
   step.set_if_version(0);

@@ -19,10 +19,17 @@ class MendingService : public proto::MendingService {
   Result<proto::Mentions> list(Call& call, const proto::MentionsCursor& cursor) override;
   Result<proto::Nothing> shelter(Call& call, const proto::NamedFile& file) override;
   Result<proto::Nothing> rehome(Call& call, const proto::DirectoryHome& suspect) override;
+  Result<proto::Nothing> break_loop(Call& call, const proto::DirectoryHome& suspect) override;
+  Result<proto::Nothing> shelter_handover(Call& call, const proto::Handover& handover) override;
+  Result<proto::Nothing> count_again(Call& call, const proto::CountedName& name) override;
+  Result<proto::Nothing> uncount(Call& call, const proto::CountedName& name) override;
+  Result<proto::Nothing> count_together(Call& call, const proto::TwoNames& request) override;
 
+  Result<proto::Nothing> carry_out(Plan plan, Call& call);
+  Result<std::vector<uint64_t>> loop_through(uint64_t directory);
   Result<void> mend_directory(Call& call, const proto::DirectoryHome& suspect);
   Result<bool> has_home(uint64_t directory, uint64_t parent);
-  Result<void> put_in_shelter(Call& call, stored::Entry entry);
+  Result<void> put_in_shelter(Call& call, stored::Entry entry, Plan plan = {});
   Result<void> edit_directory(uint64_t directory, proto::NameEdit edit);
   Result<uint64_t> find_shelter();
 

@@ -10,16 +10,6 @@ namespace {
 
 using stored::Step;
 
-// An old name gets a new version along with a new name, so that no save or change of mode can miss that one.
-Step renewal_of(uint64_t directory, const std::string& name, const stored::Entry& entry) {
-  Step step;
-  step.set_object(directory);
-  step.set_name(name);
-  step.set_planned(entry.version());
-  step.mutable_put()->set_set_attributes(true);
-  return step;
-}
-
 std::unexpected<Error> not_in_a_batch() {
   return fail(Code::invalid, "a hard link cannot be restored in a batch that changes another of its names");
 }

@@ -8,6 +8,7 @@
 
 #include "protocol/cluster.h"
 #include "servers/common/mending.pb.h"
+#include "servers/directory/handovers.h"
 #include "servers/directory/records.pb.h"
 
 namespace wick::directory {
@@ -22,6 +23,8 @@ struct MendingSearch {
   uint64_t id = 0;
   proto::GivenUpFiles files;
   std::map<std::pair<uint64_t, uint64_t>, stored::Entry> renamed = {};  // By file and generation.
+  std::set<uint64_t> renamed_serials = {};                              // Of symlinks and links.
+  bool ended = false;
 };
 
 struct Searches {
@@ -32,6 +35,9 @@ struct Searches {
     const auto search = by_group.find(group_of(entry.object()));
     if (search != by_group.end() && search->second.files.contains(entry.object()))
       search->second.renamed.emplace(entry.object(), entry.reference());
+    if (const auto first = for_mending.find(kFirstNameGroup);
+        first != for_mending.end() && !first->second.ended && is_only_an_entry(entry))
+      first->second.renamed_serials.insert(entry.serial());
     const auto mending = for_mending.find(group_of(entry.object()));
     const auto has_it = [&](const proto::NumberRange& range) {
       return range.after() < sequence_of(entry.object()) && sequence_of(entry.object()) <= range.through();

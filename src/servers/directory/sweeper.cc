@@ -150,7 +150,7 @@ bool has_expired(const stored::PastEntry& past, Duration retention, Duration tim
 }
 
 // The roster is asked for the other servers' retention only once something has outlasted this one's.
-Result<void> sweep_history(NameGroup& names, bool& left_some) {
+Result<void> sweep_history(NameGroup& names, std::string_view table, bool& left_some) {
   Duration read_at{};
   const Chooser old = [&](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
     read_at = time;
@@ -159,7 +159,7 @@ Result<void> sweep_history(NameGroup& names, bool& left_some) {
     return std::nullopt;
   };
   std::optional<Duration> longest;
-  return each_page(names, key::kHistory, old, [&](Records records) {
+  return each_page(names, table, old, [&](Records records) {
     const auto is_forgotten = [](const auto& record) { return record.second.forgotten(); };
     if (!longest && !std::ranges::all_of(records, is_forgotten)) {
       const Result<ServerSettings> settings = committed_settings(names.context());
@@ -184,7 +184,8 @@ bool sweep_once(NameGroup& names) {
   };
   bool left_some = !put_moved_files_back(names);
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
-  return each_page(names, key::kReservations, lapsed, end) && sweep_history(names, left_some) &&
+  return each_page(names, key::kReservations, lapsed, end) &&
+         sweep_history(names, key::kHandovers, left_some) && sweep_history(names, key::kHistory, left_some) &&
          each_page(names, key::kLastSaves, old_save, end) && !left_some;
 }
 

@@ -1,0 +1,98 @@
+// Making link sets agree with the entries again. Names go on changing meanwhile, so none of these changes
+// does harm where the two agree already.
+#include "servers/directory/keys.h"
+#include "servers/directory/link_sets.h"
+#include "servers/directory/mending_service.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+stored::Link link_of(const proto::CountedName& name) {
+  stored::Link link;
+  link.set_set(name.set());
+  link.set_member(name.member());
+  link.set_directory(name.directory());
+  link.set_name(name.name());
+  return link;
+}
+
+// Release 0.1.0 kept counts without sets, and could give two files one serial. Those are left for
+// renumbering.
+bool is_uncounted_name_of(const stored::Entry& entry, const stored::Entry& other) {
+  return entry.serial() != 0 && entry.serial() == other.serial() && entry.object() == other.object() &&
+         (entry.object() != 0 || entry.content() == other.content()) && !entry.has_link() &&
+         entry.links() <= 1 &&
+         (other.has_link() || (other.links() <= 1 && entry.reference() == other.reference()));
+}
+
+}  // namespace
+
+Result<proto::Nothing> MendingService::count_again(Call& call, const proto::CountedName& name) {
+  if (group_of(name.directory()) != names_.id()) return fail(Code::invalid, "the name is another group's");
+  return names_.persist([&]() -> Result<proto::Nothing> {
+    const proto::Inspection found = WICK_TRY(names_.inspect(name.directory(), name.name()));
+    const stored::Entry& entry = found.entry();
+    if (!entry.has_link() || entry.link().member() != name.member()) return proto::Nothing();
+    Plan plan;
+    stored::Step joining;
+    if (found.directory().sealed()) {
+      joining.set_object(link_sets_object(group_of_link_set(entry.link().set())));
+      *joining.mutable_join()->add_links() = link_of(name);
+    } else {
+      // The machine ends the old member, wherever the set has it.
+      plan.steps.push_back(renewal_of(name.directory(), name.name(), entry));
+      plan_joining(plan.steps.back(), new_link(names_, entry.link()), joining);
+    }
+    plan.steps.push_back(std::move(joining));
+    return carry_out(std::move(plan), call);
+  });
+}
+
+Result<proto::Nothing> MendingService::uncount(Call& call, const proto::CountedName& name) {
+  const auto read_member = [&] {
+    return names_.read([&](View& view) -> Result<stored::Link> {
+      WICK_TRY(read_link_set(view, name.set()));
+      return get_record<stored::Link>(view, key::link_member(link_of(name))).value_or(stored::Link());
+    });
+  };
+  return names_.persist([&]() -> Result<proto::Nothing> {
+    const stored::Link member = WICK_TRY(read_member());
+    if (member.member() == 0) return proto::Nothing();
+    const stored::Entry entry = WICK_TRY(names_.inspect(member.directory(), member.name())).entry();
+    // Only a member that has an entry can move.
+    if (entry.link().member() == member.member() || WICK_TRY(read_member()).placed_at() != member.placed_at())
+      return proto::Nothing();
+    Plan plan;
+    stored::Link& ended = *plan.ended_links.add_links();
+    ended.set_set(member.set());
+    ended.set_member(member.member());
+    return carry_out(std::move(plan), call);
+  });
+}
+
+Result<proto::Nothing> MendingService::count_together(Call& call, const proto::TwoNames& request) {
+  const proto::CountedName& first = request.first();
+  const proto::CountedName& second = request.second();
+  if (first.directory() == second.directory() && first.name() == second.name())
+    return fail(Code::invalid, "those are the same name");
+  return names_.persist([&]() -> Result<proto::Nothing> {
+    const proto::Inspection found = WICK_TRY(names_.inspect(first.directory(), first.name()));
+    const stored::Entry& other = found.entry();
+    const stored::Entry entry = WICK_TRY(names_.inspect(second.directory(), second.name())).entry();
+    if (!is_uncounted_name_of(entry, other)) return proto::Nothing();
+    const stored::Link link = other.has_link() ? other.link() : new_link(names_, {});
+    Plan plan;
+    stored::Step joining;
+    if (!other.has_link() || !found.directory().sealed()) {
+      plan.steps.push_back(renewal_of(first.directory(), first.name(), other));
+      plan_joining(plan.steps.back(), link, joining);
+    }
+    plan.steps.push_back(renewal_of(second.directory(), second.name(), entry));
+    plan_joining(plan.steps.back(), new_link(names_, link), joining);
+    plan.steps.push_back(std::move(joining));
+    return carry_out(std::move(plan), call);
+  });
+}
+
+}  // namespace wick::directory
