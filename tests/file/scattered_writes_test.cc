@@ -55,6 +55,29 @@ TEST(ScatteredWrites, ThatFillAFileSendEachChunkOnceAndBeforeTheClose) {
   });
 }
 
+// The holders soon erase the chunks that a sealed upload does not list.
+TEST(ScatteredWrites, SurviveAnUploadThatIsNotCommitted) {
+  for (const Duration pause : {0s, 1s}) {
+    for (const size_t patched : {1, 12}) {
+      SimCluster cluster(1);
+      cluster.run([&] {
+        Fresh writer(cluster, {.file_cache_bytes = kChunk});
+        std::string data = random_bytes(1, 32 * kChunk);
+        const auto draft = writer.files().draft();
+        must(draft->write(0, data));
+        cluster.loop().sleep_for(pause);
+        for (size_t offset = data.size() - patched * kChunk; offset < data.size(); offset += kChunk) {
+          data.replace(offset, 4, "head");
+          must(draft->write(offset, "head"));
+        }
+        must(draft->upload());
+        cluster.loop().sleep_for(20s);
+        EXPECT_TRUE(has_two_good_copies(cluster, {must(writer.files().commit(must(draft->upload()))), data}));
+      });
+    }
+  }
+}
+
 TEST(ScatteredWrites, LeaveOnlyTheFilesCopiesOnceItIsClosed) {
   EXPECT_LT(space_after(16 << 20, 3000).second, 4);
 }

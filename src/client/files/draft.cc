@@ -347,6 +347,17 @@ class ChunkedDraft : public Draft {
     piece.stored_in(staging, chunk);
   }
 
+  // The holders erase the chunks that a seal does not list. So a piece that differs from its sealed chunk,
+  // by patches or by padding, takes those bytes.
+  void settle_piece(uint64_t index, const Bytes& sealed) {
+    const auto found = pieces_.find(index);
+    if (found == pieces_.end() || (!patches_.has(index) && found->second->size() == sealed.size())) return;
+    found->second = std::make_shared<Piece>(cache_.draft_memory, sealed.view(), sealed.size(), sealed.size());
+    found->second->freeze();
+    patches_.erase(index, index + 1);
+    unsent_.insert(index);
+  }
+
   // Fills in every data chunk's hash. Each chunk ends up either in the staging and listed in `stored`, or in
   // the result.
   Result<std::vector<Chunk>> gather(const std::shared_ptr<Staging>& staging, std::vector<Hash>& hashes,
@@ -399,6 +410,7 @@ class ChunkedDraft : public Draft {
       const uint64_t index = loose[number];
       const Bytes bytes = resized(WICK_TRY(load(index)), shape.size_at({0, index}));
       const Chunk chunk{hashes[index] = cache_.hasher.hash(bytes), bytes};
+      settle_piece(index, bytes);
       if (with_seal) {
         rest[number] = chunk;
         return {};
