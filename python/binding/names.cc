@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "client/connect/name_guards.h"
+#include "client/names/own_times.h"
 #include "client/names/trees.h"
 
 namespace wick::python {
@@ -21,6 +22,13 @@ auto at(PyConnection& connection, const py::object& target, Body body, bool walk
       });
 }
 
+Result<std::vector<Entry>> page_after(const Client& client, const Capability& directory,
+                                      std::string_view name) {
+  std::vector<Entry> page = WICK_TRY(Names(client).list_page(directory, name));
+  WICK_TRY(give_own_times(client, page));
+  return page;
+}
+
 // Fetches a page whenever it has run out.
 class Listing {
  public:
@@ -28,7 +36,7 @@ class Listing {
       : connection_(std::move(connection)) {
     connection_->call([&, text = text_from(target)](Client& client) -> Result<void> {
       directory_ = WICK_TRY(capability_at(client, text));
-      page_ = WICK_TRY(Names(client).list_page(directory_, ""));
+      page_ = WICK_TRY(page_after(client, directory_, ""));
       return {};
     });
   }
@@ -37,7 +45,7 @@ class Listing {
     while (taken_ == page_.size() && !page_.empty()) {
       const std::string after = page_.back().name;
       std::vector<Entry> next =
-          connection_->call([&](Client& client) { return Names(client).list_page(directory_, after); });
+          connection_->call([&](Client& client) { return page_after(client, directory_, after); });
       // The call let go of the GIL, so another thread may have turned the page meanwhile.
       if (page_.empty() || page_.back().name != after) continue;
       page_ = std::move(next);
@@ -55,7 +63,12 @@ class Listing {
 };
 
 Entry lookup(PyConnection& connection, const py::object& target) {
-  return at(connection, target, [](Names& names, const Target& place) { return names.lookup(place); });
+  return connection.call([text = text_from(target)](Client& client) -> Result<Entry> {
+    Names names(client);
+    Entry entry = WICK_TRY(names.lookup(WICK_TRY(names.target(text))));
+    WICK_TRY(give_own_times(client, {&entry, 1}));
+    return entry;
+  });
 }
 
 Capability mkdir(PyConnection& connection, const py::object& target, bool parents) {

@@ -6,6 +6,8 @@
 #include "cli/with_target.h"
 #include "client/connect/name_guards.h"
 #include "client/connect/target_text.h"
+#include "client/connect/transfers.h"
+#include "client/names/own_times.h"
 #include "client/names/trees.h"
 
 namespace wick::cli {
@@ -14,34 +16,41 @@ namespace {
 // Writes as it goes, so that a listing of any length starts at once and takes bounded memory.
 class Listing {
  public:
-  Listing(Command& command, bool detailed) : command_(command), detailed_(detailed) {}
+  Listing(Command& command, const Client& client, bool detailed)
+      : command_(command), client_(in_steps(client)), detailed_(detailed) {}
 
   Result<void> add(const Entry& entry) {
-    if (command_.json()) {
-      text_ += (std::exchange(started_, true) ? ",\n" : "[") + json_text(entry_json(entry));
-    } else {
-      text_ += (detailed_ ? entry_line(entry) : printable(entry.name)) + '\n';
-    }
-    return text_.size() < kBufferSize ? Result<void>() : flush();
+    waiting_.push_back(entry);
+    return waiting_.size() < kWrittenAtOnce ? Result<void>() : flush();
   }
 
   Result<void> end() {
-    if (command_.json()) text_ += started_ ? "]\n" : "[]\n";
-    return flush();
+    WICK_TRY(flush());
+    return command_.json() ? write_out(started_ ? "]\n" : "[]\n") : Result<void>();
   }
 
  private:
-  static constexpr size_t kBufferSize = 8 << 10;
+  static constexpr size_t kWrittenAtOnce = 256;
 
   Result<void> flush() {
+    if (command_.json() || detailed_) WICK_TRY(give_own_times(client_, waiting_));
+    std::string text;
+    for (const Entry& entry : std::exchange(waiting_, {})) {
+      if (command_.json()) {
+        text += (std::exchange(started_, true) ? ",\n" : "[") + json_text(entry_json(entry));
+      } else {
+        text += (detailed_ ? entry_line(entry) : printable(entry.name)) + '\n';
+      }
+    }
     command_.begin_data();
-    return write_out(std::exchange(text_, {}));
+    return write_out(text);
   }
 
   Command& command_;
+  Client client_;
   bool detailed_;
   bool started_ = false;
-  std::string text_;
+  std::vector<Entry> waiting_;
 };
 
 Result<void> report(const Command& command, const Entry& entry) {
@@ -67,8 +76,8 @@ Result<void> ls_command(Command& command) {
   command.argument("TARGET", text, "the directory to list (default: /, or in a mount the present folder)");
   command.parse();
   return with_target(
-      command, text.value_or("."), [&](Client&, Names& names, const Target& target) -> Result<void> {
-        Listing listing(command, detailed);
+      command, text.value_or("."), [&](Client& client, Names& names, const Target& target) -> Result<void> {
+        Listing listing(command, client, detailed);
         const auto listed = names.list(target, [&](const Entry& entry) { return listing.add(entry); });
         if (!listed && listed.error().code != Code::not_directory) return listed;
         if (!listed) WICK_TRY(listing.add(WICK_TRY(names.lookup(target))));

@@ -4,6 +4,8 @@ import os
 
 from mounts import MountTest, shell
 
+import wick
+
 # Each step keeps its file open, so none is saved. The new time must be the present.
 STEPS = """
     changes() { before=$(stat -c %.9Y .); eval "$1"; after=$(stat -c %.9Y .)
@@ -44,3 +46,16 @@ class FolderTimes(MountTest):
         self.assertEqual(os.listdir(self.b), ["new"])
         os.utime(self.b, (5, 5))
         self.assertEqual(self.a.stat().st_mtime, 5)
+
+    def test_listings_and_lookups_give_the_time_that_a_mount_gives(self):
+        shell("mkdir busy idle gone; touch -d @5 *; touch busy/new", self.a)
+        self.cluster.run("ln", f"{self.name}/gone", f"{self.name}/link")
+        shell("rmdir gone", self.a)
+        with wick.connect(self.cluster.dir) as system:
+            listed = {entry.name: entry.modified_ns for entry in system.list(self.name)}
+            shown = {entry["name"]: entry["modified"] for entry in self.cluster.json("ls", self.name)}
+            for name in ("busy", "idle"):
+                found = system.lookup(f"{self.name}/{name}").modified_ns
+                self.assertEqual([listed[name], shown[name], found],
+                                 [(self.b / name).stat().st_mtime_ns] * 3)
+        self.assertNotRegex(self.cluster.text("ls", "-l", self.name), r" 19\d\d-.*busy")
