@@ -52,10 +52,10 @@ class OpenFilesCases(MountTest):
         for line in lines:
             self.assertEqual(self.ask(line), "ok", line)
 
-    def check_refused(self, line):
+    def check_refused(self, line, error="ESTALE"):
         """A job that is told of a close before its save fails instead, and says no more."""
         said = self.driver.communicate(line.encode() + b"\n", timeout=120)[0]
-        self.assertTrue(said == b"ESTALE\n" or self.driver.returncode == 125, said)
+        self.assertTrue(said.decode().strip() == error or self.driver.returncode == 125, said)
         self.new_driver()
 
     def sees(self, expression):
@@ -213,6 +213,35 @@ class OpenFilesCases(MountTest):
         shell("mv d e; mkdir d", self.b)
         self.do("os.rmdir('d')", "|f.close()")
         self.assertEqual(shell("ls; cat e/f", self.b), "e\ntext")
+
+    def test_so_is_one_from_which_another_machine_has_removed_a_file_that_is_being_edited(self):
+        shell("mkdir d; printf old > d/f", self.b)
+        self.do("|f = open('d/f', 'r+b', 0); f.write(b'O')")
+        shell("rm d/f", self.b)
+        self.do("sh('rm -r d')")
+        self.check_refused("|f.close()")
+        self.check_kept("f", "Old")
+
+    def test_a_draft_is_kept_above_a_folder_that_has_been_revoked(self):
+        shell("mkdir d", self.b)
+        self.do("|f = open('d/f', 'wb', 0); f.write(b'work')")
+        self.cluster.run("cap", "revoke", f"{self.name}/d")
+        self.check_refused("|f.close()", "EACCES")
+        self.check_kept("f", "work")
+
+    def test_an_edit_is_kept_if_its_file_lives_on_under_a_name_from_another_machine(self):
+        shell("printf old > f", self.b)
+        self.do("|f = open('f', 'r+b', 0); f.write(b'O')")
+        shell("ln f g", self.b)
+        self.do("os.unlink('f')")
+        self.check_refused("|f.close()")
+        self.check_kept("f", "Old")
+
+    def test_a_log_goes_on_if_the_file_that_was_to_replace_it_is_never_finished(self):
+        shell("printf 'old ' > log", self.b)
+        self.do("log = open('log', 'ab', 0)", "|f = open('new', 'wb', 0); f.write(b'half')",
+                "os.rename('new', 'log')", KILL, "log.write(b'line'); log.close()")
+        self.check(log="old line")
 
     def test_a_new_file_that_an_unlock_has_published_is_locked_as_the_stored_one(self):
         self.do("|one, two = open('one', 'w'), open('two', 'w')")

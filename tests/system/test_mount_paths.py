@@ -69,6 +69,13 @@ class PathsTest(MountTest):
                  echo x >&3; echo y >&4""", self.a)
         self.assertEqual(shell("cat new log other", self.b / "lib").split(), [*"xxayy", "kept"])
 
+    def test_a_new_directory_has_its_parents_set_group_id_bit(self):
+        script = """umask 22; mkdir $0 $0/plain; chmod g+s $0; mkdir -p $0/a/b; touch $0/file
+                    test "$(stat -c %a $0/{plain,a,a/b,file} | xargs)" = "755 2755 2755 644" """
+        shell(script.replace("$0", "here"), self.a)
+        self.job(script.replace("$0", "there"))
+        self.assertEqual(shell("stat -c %a */a/b", self.b).split(), ["2755"] * 2)
+
     @known_bug("after another machine moves a directory, `..` inside it stays the old parent")
     def test_dots_lead_to_the_new_parent_of_a_directory_that_was_moved_elsewhere(self):
         shell("mkdir -p old/shot new; echo old > old/grade; echo new > new/grade", self.a)

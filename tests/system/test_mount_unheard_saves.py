@@ -1,6 +1,7 @@
 """A save whose answer is lost takes effect once, whoever sends it again."""
 
 import os
+import time
 
 from cluster import eventually
 from mounts import MountTest, shell
@@ -68,3 +69,16 @@ class UnheardSaves(MountTest):
         shell("printf 'b2 ' >> log", self.b)
         self.heal()
         eventually(lambda: (self.b / "log").read_text() == "a1 b1 a2 b2 a3", what="the last line")
+
+    def test_a_close_does_not_wait_out_one_timeout_after_another(self):
+        mount, folder = self.new_mount("w0", "--timeout", "10s")
+        mount.statuses.append(123)
+        writer = Holder(self, folder)
+        self.assertEqual(writer("f = open('log', 'ab', 0); os.fsync(f)"), "ok")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        # By then the log's own save is waiting for the servers.
+        self.assertEqual(writer("import time; f.write(b'line'); time.sleep(3)"), "ok")
+        began = time.monotonic()
+        self.assertEqual(writer("f.close()"), "EIO")
+        self.assertLess(time.monotonic() - began, 20)

@@ -1,17 +1,10 @@
 #include "mount/behind/behind.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "mount/tree.h"
 
 namespace wick::mount {
-namespace {
-
-bool has_drafts(const InodeRef& directory) {
-  return std::ranges::any_of(directory->directory->children | std::views::values, &Inode::unpublished);
-}
-
-}  // namespace
 
 Behind::Behind(Tree& tree)
     : tree_(tree),
@@ -153,8 +146,9 @@ bool Behind::may_remove_directory(const Entry& entry, const Place& place) {
     return false;
   }
   return std::ranges::none_of(
-      tree_.inodes.directories(entry.capability.port, child->object()),
-      [&](const InodeRef& inode) { return tree_.outputs.hides_any_in(*inode) || has_drafts(inode); });
+      tree_.inodes.directories(entry.capability.port, child->object()), [&](const InodeRef& inode) {
+        return tree_.outputs.hides_any_in(*inode) || tree_.drafts.adds_any_name(*inode);
+      });
 }
 
 bool Behind::has_names_in(const Place& place) const {
@@ -162,6 +156,7 @@ bool Behind::has_names_in(const Place& place) const {
   const Entry* entry = parent && tree_.outputs.empty() ? parent->find(place.name) : nullptr;
   const ClaimedRef child =
       entry != nullptr && entry->home ? tree_.claimed.find_open(entry->capability) : nullptr;
+  const auto has_drafts = [&](const InodeRef& inode) { return tree_.drafts.adds_any_name(*inode); };
   return child &&
          (!child->entries.empty() ||
           std::ranges::any_of(tree_.inodes.directories(entry->capability.port, child->object()), has_drafts));

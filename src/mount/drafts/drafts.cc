@@ -144,6 +144,15 @@ bool Drafts::may_be_overtaken(const Inode& inode) const {
   });
 }
 
+bool Drafts::adds_name(const Inode& inode) const {
+  return inode.unpublished() && (inode.entry.version == 0 || !may_be_overtaken(inode));
+}
+
+bool Drafts::adds_any_name(const Inode& directory) const {
+  return std::ranges::any_of(directory.directory->children | std::views::values,
+                             [&](const Inode* child) { return adds_name(*child); });
+}
+
 void Drafts::note_entry(Inode& inode, const std::optional<Entry>& current) const {
   if (inode.writing) inode.writing->overtaken = may_be_overtaken(inode) && !is_ahead_of(current, inode);
 }
@@ -353,10 +362,21 @@ void Drafts::recalled(const std::weak_ptr<Inode>& file) {
   if (kept->writing) kept->writing->passed_over = true;
 }
 
+// A call may have waited behind its log's own save for most of an outage, and must not start a second
+// timeout.
+Result<void> Drafts::check_servers_after_wait(const Inode& inode, Instant began) {
+  constexpr Duration kLongWait = 1s;
+  const Instant now = loop_.now();
+  if (now < began + kLongWait || !may_publish(inode) || !is_lasting_log(*inode.writing)) return {};
+  return publisher_.wait_for_servers(inode, std::max(began + client_.timeout, now + kLongWait));
+}
+
 Result<void> Drafts::sync(Inode& inode) {
+  const Instant began = loop_.now();
   wait_for_releases();
   recall_others(inode);
   const auto turn = WICK_TRY(take_turn_to_save(inode));
+  WICK_TRY(check_servers_after_wait(inode, began));
   return sync_in_turn(inode);
 }
 
@@ -453,6 +473,7 @@ bool Drafts::has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer) 
 
 Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
   using Close = Writers::Close;
+  const Instant began = loop_.now();
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return {};
   if (writing->spoiled()) return fail(writing->failure());
@@ -485,7 +506,8 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     writing->withdraw_pending();
     return close == Close::by_writer && behind_ == nullptr ? fail(writer_killed()) : Result<void>();
   }
-  Result<void> saved = save_closed(inode);
+  Result<void> saved = check_servers_after_wait(inode, began);
+  if (saved) saved = save_closed(inode);
   if (!saved) writing->failed_close = saved.error();
   if (!saved && processes_.closer(thread).has_descriptors) writing->was_refused(saved.error());
   return saved;

@@ -54,7 +54,11 @@ class Drafts {
 
   // Whether it is an open draft that answers for its name only until another machine changes that.
   bool may_be_overtaken(const Inode& inode) const;
-  // Settles that, given the name's entry. That must be no older than the inode's last save.
+  // Whether it is a draft that gives its directory a name, whatever the servers have there.
+  bool adds_name(const Inode& inode) const;
+  bool adds_any_name(const Inode& directory) const;
+  // Settles whether it is overtaken, given the name's entry. That must be no older than the inode's last
+  // save.
   void note_entry(Inode& inode, const std::optional<Entry>& current) const;
 
   // Whether a draft that is open may change the directory, or its time, without Linux asking.
@@ -137,6 +141,7 @@ class Drafts {
   std::function<void(Inode&)> on_changed = [](Inode&) {};
 
  private:
+  Result<void> check_servers_after_wait(const Inode& inode, Instant began);
   Result<void> wait_for_append(Inode& inode, Instant deadline);
   bool is_append(const Inode& inode, const Request& request, const Write& write) const;
   Result<Draft*> begin_change(Inode& inode, pid_t thread);

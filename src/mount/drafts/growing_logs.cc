@@ -34,7 +34,10 @@ void GrowingLogs::watch() {
         if (!writing || !writing->is(DraftState::changed) || !drafts_.may_publish(*inode)) continue;
         writing->writers.ask_opener();
         if (writing->writers.is_log() && !std::exchange(writing->save_due, true))
-          saves.spawn([this, inode] { std::ignore = publish_so_far(inode); });
+          saves.spawn([this, inode, writing] {
+            std::ignore = publish_so_far(inode);
+            writing->save_due = false;
+          });
       }
     }
   });
@@ -51,11 +54,10 @@ Result<void> GrowingLogs::publish_so_far(const InodeRef& inode) {
   // That close may have been the last, and its release must not wait out the outage behind this save.
   if (turn && writing->failed_close && inode->parent) {
     turn = Semaphore::Held();
-    reached = publisher_.wait_for_servers(*inode);
+    reached = publisher_.wait_for_servers(*inode, client_.deadline());
     drafts_.collect_closes();
     turn = drafts_.take_turn_to_save(*inode);
   }
-  writing->save_due = false;
   if (!turn) return fail(turn.error());
   if (inode->writing != writing || !is_due(drafts_, *inode)) return {};
   WICK_TRY(reached);

@@ -23,13 +23,13 @@ struct Home {
 };
 
 // The directory in which the draft was, and then the nearest above it and the top, in case that one has been
-// removed.
-std::vector<Home> homes_of(const Place& place) {
+// removed or revoked.
+std::vector<Home> homes_of(const Place& place, const Capability& root) {
   std::vector<Home> homes;
-  for (InodeRef directory = place.parent; directory; directory = directory->parent) {
-    if (homes.size() >= kMostHomes && directory->parent) continue;
-    homes.push_back({directory->entry.capability, Place{directory, place.name}.path()});
-  }
+  for (InodeRef each = place.parent; each && each->id != FUSE_ROOT_ID && homes.size() < kMostHomes;
+       each = each->parent ? each->parent : each->directory->last_parent.lock())
+    homes.push_back({each->entry.capability, Place{each, place.name}.path()});
+  homes.push_back({root, "/" + place.name});
   return homes;
 }
 
@@ -65,7 +65,7 @@ struct HistoryKeeper::Case {
       remedy = kept ? fmt::format("`wick restore {} {}` brings back what was written", quoted_name(home.path),
                                   kept->version)
                     : "it could not be kept in the history either: " + kept.error().message;
-      if (kept || kept.error().code != Code::not_found) return;
+      if (kept || (kept.error().code != Code::not_found && kept.error().code != Code::bad_capability)) return;
     }
   }
 
@@ -95,7 +95,7 @@ void HistoryKeeper::keep(const Inode& inode) {
   Case::Work work = {.entry = inode.entry,
                      .draft = writing.draft,
                      .hold = writing.hold,
-                     .homes = homes_of(writing.spoiled_at())};
+                     .homes = homes_of(writing.spoiled_at(), client_.login.root)};
   work.entry.name = writing.spoiled_at().name;
   // A job may change no name after its end.
   if (!for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&

@@ -208,8 +208,10 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
   return !saved && is_loss(saved.error()) && may_merge() ? publish(inode) : saved;
 }
 
-Result<void> Publisher::wait_for_servers(const Inode& inode) {
-  const Result<std::optional<Entry>> current = committer_.current(inode.target());
+Result<void> Publisher::wait_for_servers(const Inode& inode, Instant deadline) {
+  Client hurried = client_;
+  hurried.finish_by = deadline;
+  const Result<Entry> current = Names(hurried).lookup(inode.target());
   if (!current && is_outage(current.error())) return fail(current.error());
   return {};
 }

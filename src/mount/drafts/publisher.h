@@ -34,7 +34,7 @@ class Publisher {
   // Takes the pending version back. If the servers have named it already, the draft now edits that version.
   Result<void> withdraw_pending(Inode& inode);
   // Fails only in an outage. The caller need not have the turn.
-  Result<void> wait_for_servers(const Inode& inode);
+  Result<void> wait_for_servers(const Inode& inode, Instant deadline);
   // Does now the part of `publish` that nobody else can see.
   void upload_ahead(Inode& inode);
   void keep_upload(Inode& inode, Upload upload);

@@ -245,6 +245,7 @@ void Inodes::move(Inode& inode, const InodeRef& parent, std::string name) {
 void Inodes::unlink(Inode& inode) {
   if (!inode.parent) return;
   erase_value(inode.parent->directory->children, inode.entry.name, &inode);
+  if (inode.directory) inode.directory->last_parent = inode.parent;
   inode.parent = nullptr;
 }
 

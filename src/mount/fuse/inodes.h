@@ -65,8 +65,9 @@ struct Directory {
   std::optional<OwnTime> own_time;
   // How long its own mode, which its parent's entry holds, is known to be fresh.
   Instant mode_fresh_until = {};
-  bool to_be_removed = false;  // The next lookup of it clears its names from Linux's cache first.
-  uint32_t requests = 0;       // The requests in progress, for which Linux may hold the directory's lock.
+  std::weak_ptr<Inode> last_parent;  // Once it has lost its name.
+  bool to_be_removed = false;        // The next lookup of it clears its names from Linux's cache first.
+  uint32_t requests = 0;  // The requests in progress, for which Linux may hold the directory's lock.
 };
 
 struct Inode : std::enable_shared_from_this<Inode> {

@@ -67,10 +67,7 @@ Result<void> Listing::fetch_page(Tree& tree) {
     for (const Inode* directory : tree.inodes.sharing_drafts(*directory_)) {
       const auto& children = directory->directory->children;
       for (auto child = children.upper_bound(after_); child != children.end(); ++child) {
-        // A stored file is listed for as long as the servers list it.
-        const Inode& file = *child->second;
-        if (file.unpublished() && (file.entry.version == 0 || !tree.drafts.may_be_overtaken(file)))
-          merged.emplace(child->first, file.entry);
+        if (tree.drafts.adds_name(*child->second)) merged.emplace(child->first, child->second->entry);
       }
     }
   };

@@ -1,5 +1,7 @@
 #include "mount/fuse/name_changes.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
@@ -7,6 +9,7 @@
 
 #include "client/connect/name_guards.h"
 #include "mount/drafts/footing.h"
+#include "mount/fuse/lookups.h"
 #include "mount/fuse/named_file.h"
 #include "mount/fuse/output_guard.h"
 #include "mount/fuse/permissions.h"
@@ -342,6 +345,9 @@ bool must_forget_absence(Tree& tree, const Request& request, const Place& place)
 
 Result<void> make_directory(Tree& tree, Request& request, const Place& place, uint32_t mode) {
   return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
+    // Linux leaves it to the file system to pass this bit on.
+    if (place.parent->directory->mode_fresh_until <= tree.loop.now()) refresh_mode(tree, *place.parent);
+    mode |= place.parent->entry.mode & S_ISGID;
     if (InodeRef made = tree.behind.make_directory(place, mode)) return made;
     tree.drafts.wait_for_releases();
     if (tree.outputs.hides(*place.parent, place.name)) {
@@ -479,6 +485,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0, moves_input));
       if (replaced.has_links()) tree.inodes.lost_names().note(to, replaced.inodes.back()->entry);
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
+      // The servers still have the old file, and will keep it if the draft is never published.
+      if (!declared)
+        std::erase_if(replaced.inodes,
+                      [](const InodeRef& old) { return old->being_written() && old->entry.version != 0; });
     } else {
       WICK_TRY(replaced.end_by([&] { return rename_entry(tree, from, source, to, replaced, flags == 0); }));
     }

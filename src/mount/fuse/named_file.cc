@@ -61,7 +61,14 @@ Result<void> NamedFile::end_by(const std::function<Result<void>()>& change) {
 }
 
 void NamedFile::unlink(HardLinks& links) const {
-  for (const InodeRef& inode : inodes) Inodes::unlink(*inode);
+  for (const InodeRef& inode : inodes) {
+    // The file lives on under a name that another machine has given it, which the edit can never reach.
+    if (is_version_of(entry, inode->entry) && entry->links > 1 && tree_.drafts.may_be_overtaken(*inode) &&
+        !inode->writing->takes_name())
+      tree_.drafts.failures().spoil(*inode, DraftState::failed,
+                                    {Code::version_conflict, "another machine has given it a second name"});
+    Inodes::unlink(*inode);
+  }
   const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
   if (has_links())
     links.lost_name(place_, writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
@@ -71,9 +78,7 @@ void NamedFile::unlink(HardLinks& links) const {
 }
 
 bool NamedFile::has_drafts_inside() const {
-  const auto has_drafts = [](const Inode* directory) {
-    return std::ranges::any_of(directory->directory->children | std::views::values, &Inode::unpublished);
-  };
+  const auto has_drafts = [&](const Inode* directory) { return tree_.drafts.adds_any_name(*directory); };
   return std::ranges::any_of(inodes, [&](const InodeRef& inode) {
     return inode->directory &&
            (inode->entry.home ? std::ranges::any_of(tree_.inodes.sharing_drafts(*inode), has_drafts)
