@@ -79,8 +79,8 @@ struct JobOptions {
 
 struct RetryOptions {
   bool succeeded = false;  // Also retries the tasks that succeeded or were skipped.
-  bool dependants =
-      false;  // Also retries the tasks that depend on them: the owner's, or anyone's for an administrator.
+  // Also retries the tasks that depend on them: the caller's, or anyone's for an administrator.
+  bool dependants = false;
   // These replace the job's own, for every attempt that starts afterwards. 0 means no limit.
   std::optional<uint32_t> cores = {};
   std::optional<uint64_t> memory = {};

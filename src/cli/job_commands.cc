@@ -186,10 +186,15 @@ Result<void> retry_command(Command& command) {
     if (changes_needs) command.note_change("the job's needs have been changed");
     if (tasks > 0 || (changes_needs && WICK_TRY(Jobs(client).status(job)).finished() == 0))
       return print_changed(command, tasks, "retrying");
+    const char* const none =
+        frames && !request.failed
+            ? "the job has no task with those frames that has ended"
+            : "no task has failed; to run again what succeeded, name its frames, or `all`";
+    const Result<proto::JobStatus> status = Jobs(client).status(job);
+    if (status && status->counts(proto::CANCELLED) > 0 && status->finished() != 0)
+      return fail(Code::not_found, "nothing was queued: " + status->why());
     return fail(Code::not_found,
-                frames && !request.failed
-                    ? "the job has no task with those frames that has ended"
-                    : "no task has failed; to run again what succeeded, name its frames, or `all`");
+                fmt::format("{}. Or a failed dependency or --max-failures holds them back", none));
   };
   return with_job(command, retry, [&] {
     command.argument("FRAMES", frames,

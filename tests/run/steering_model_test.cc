@@ -188,9 +188,11 @@ class Wrangler {
     change.set_action(action);
     change.set_frames(some ? chunk_text(frames) : "");
     change.set_dependants(action == proto::JobChange::REDO && below(2) == 0);
+    change.set_run_pass(studio_.cluster.client().login.run_pass.wire());
     uint32_t changed = 0;
     for (ModelTask& task : job.tasks) {
       const std::optional<Progress> next = overlap(task.frames, frames) ? effect(action, task) : std::nullopt;
+      if (next == proto::WAITING && model_.due(job, task) == proto::CANCELLED) continue;
       task.state = next.value_or(task.state);
       changed += next ? 1 : 0;
     }

@@ -39,18 +39,19 @@ TEST(Steering, ADestroyedParentKeepsItsFailureForAsLongAsItsChildIsRemembered) {
   Studio::test({.processors = 1, .settings = {.job_memory = 60s}}, [](Studio& studio) {
     const Capability destroyed = studio.submit(kFailsOnce);
     const Capability other = studio.submit([](Execution&) { return 3; });
-    const Capability child = studio.submit(lasting(0s), {.after = {destroyed, other}});
+    const Capability child = studio.submit(lasting(0s), {.frames = "1-6", .after = {destroyed, other}});
     EXPECT_EQ(studio.status_of(child), 125);
     destroy(studio, destroyed);
     EXPECT_CODE(studio.jobs().status(destroyed), Code::not_found);
-    // Each retry makes the child young again, so it outlasts several sweeps of its parents.
+    // Each skip makes the child young again, so it outlasts several sweeps of its parents.
     for (int round = 0; round < 5; ++round) {
       studio.sleep(30s);
       restart_leader(studio);
       if (round == 0) {
         EXPECT_EQ(must(studio.jobs().skip(other, "")), 1);
       }
-      EXPECT_EQ(must(studio.jobs().retry(child)), 1);
+      EXPECT_EQ(must(studio.jobs().skip(child, std::to_string(round + 1))), 1);
+      EXPECT_EQ(must(studio.jobs().retry(child)), 0);
       EXPECT_EQ(state_of(studio, child), proto::CANCELLED);
     }
     EXPECT_EQ(studio.executions(child), 0);

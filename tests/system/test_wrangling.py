@@ -21,6 +21,12 @@ class Wrangling(ClusterTest):
     def submit(self, *words, **options):
         return self.w.job(self.cluster.text("submit", *words, **options))
 
+    def test_a_retry_that_a_failed_dependency_holds_back_says_so(self):
+        parent = self.cluster.text("submit", "--", "false")
+        child = self.cluster.text("submit", "--after", parent, "--", "true")
+        self.cluster.run("wait", child, status=125)
+        self.assertIn(b"did not succeed", self.cluster.run("retry", child, status=1).stderr)
+
     def test_a_job_says_which_tag_or_limit_it_waits_for(self):
         self.assertIn("no limit nuke", self.cluster.error("submit", "--uses", "nuke", "--", "true"))
         self.cluster.run("limit", "nuke", "1")

@@ -206,6 +206,7 @@ Result<uint32_t> Jobs::retry(const Capability& job, std::string_view frames, con
   proto::JobChange details;
   details.set_frames(std::string(frames));
   details.set_dependants(options.dependants);
+  if (options.dependants) details.set_run_pass(client_.login.run_pass.wire());
   if (options.dependants && client_.login.admin_pass)
     details.set_admin_pass(client_.login.admin_pass->wire());
   if (options.cores) details.set_cores(*options.cores);

@@ -20,6 +20,10 @@ constexpr uint32_t kOutputPollMs = 10'000;
 
 std::unexpected<Error> malformed() { return fail(Code::corrupt, "the run service's reply is malformed"); }
 
+std::string reason_or_status(const JobResult& result) {
+  return result.reason.empty() ? fmt::format("exit status {}", result.status) : result.reason;
+}
+
 }  // namespace
 
 Result<Via> via_run_group(const Client& client) {
@@ -92,6 +96,17 @@ Result<JobResult> result_of(const proto::JobNews& news) {
       job.counts(proto::FAILED) == 0
           ? ""
           : fmt::format("; {} of {} tasks also failed", job.counts(proto::FAILED), job.tasks());
+  // A failure would say that the old versions have stayed.
+  if (news.doubtful_attempt() != 0) {
+    const proto::TaskStatus& task = news.deciding_task();
+    return fail(
+        Code::outcome_unknown,
+        fmt::format(
+            "attempt {}{} was lost, and may have changed its declared outputs first; attempt {}: {}",
+            news.doubtful_attempt(),
+            job.frames().empty() ? "" : " of frame " + chunk_text({task.first_frame(), task.last_frame()}),
+            task.attempts(), reason_or_status(result)));
+  }
   switch (job.state() == proto::SUCCEEDED ? job.state() : news.deciding_task().state()) {
     case proto::SUCCEEDED:
       if (result.cause == proto::Ending::EXITED && result.status == 0) return result;
@@ -111,8 +126,7 @@ Result<JobResult> result_of(const proto::JobNews& news) {
       break;
   }
   if (job.service()) {
-    const std::string last =
-        result.reason.empty() ? fmt::format("exit status {}", result.status) : result.reason;
+    const std::string last = reason_or_status(result);
     return JobResult{result.cause, result.status == 0 ? kWickFailed : result.status,
                      "the service kept ending: " + last, result.node};
   }
@@ -120,8 +134,7 @@ Result<JobResult> result_of(const proto::JobNews& news) {
     const proto::TaskStatus& task = news.deciding_task();
     result.reason =
         fmt::format("{} of {} tasks failed; frame {}: {}", job.counts(proto::FAILED), job.tasks(),
-                    chunk_text({task.first_frame(), task.last_frame()}),
-                    result.reason.empty() ? fmt::format("exit status {}", result.status) : result.reason);
+                    chunk_text({task.first_frame(), task.last_frame()}), reason_or_status(result));
   }
   if (result.cause == proto::Ending::LOST) return fail(Code::outcome_unknown, result.reason);
   return result;

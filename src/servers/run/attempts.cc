@@ -514,9 +514,11 @@ void Attempts::record(Placement& attempt) {
     if (const std::string& unfinished = shown.ending().unfinished(); !unfinished.empty())
       shown.mutable_ending()->mutable_reason()->append(". " + unfinished);
   }
-  journal_.put(key(Table::attempt, job.id(), shown.task(), shown.number()), shown);
   ledger_.add(attempt);
-  job.set_state(attempt.task(), judge(attempt, processor_of(attempt), blame_, loop_.now()));
+  const Progress next = judge(attempt, processor_of(attempt), blame_, loop_.now());
+  shown.set_requeued(next == proto::WAITING);
+  journal_.put(key(Table::attempt, job.id(), shown.task(), shown.number()), shown);
+  job.set_state(attempt.task(), next);
   if (has_ended(job.state())) job.last_attempt = std::make_unique<proto::Attempt>(shown);
   leave(attempt);
 }

@@ -16,16 +16,14 @@ void explain(Job& job, std::string why) {
 
 }  // namespace
 
-Prerequisites::Prerequisites(const Job& job) : job_(job) {
-  for (const Job::Parent& parent : job.parents) {
+Prerequisites::Prerequisites(const Job& job, const Job::Parents& parents) : job_(job) {
+  for (const Job::Parent& parent : parents) {
     if (parent.frame_by_frame) {
       by_frame_.push_back(parent.job.get());
     } else if (const Verdict verdict = parent.job->verdict(); verdict > whole_.verdict) {
       whole_ = {verdict, parent.job->id()};
     }
   }
-  // It counts as its own failed prerequisite, so retrying or skipping the failures brings the rest back.
-  if (job.has_failed_too_often()) whole_ = {Verdict::failed, job.id()};
 }
 
 Prerequisites::Outcome Prerequisites::of(uint32_t task) const {

@@ -22,7 +22,12 @@ class Prerequisites {
   };
 
   // Valid until a parent changes. The job's parents must be attached.
-  explicit Prerequisites(const Job& job);
+  explicit Prerequisites(const Job& job) : Prerequisites(job, job.parents) {
+    // It counts as its own failed prerequisite, so retrying or skipping the failures brings the rest back.
+    if (job.has_failed_too_often()) whole_ = {Verdict::failed, job.id()};
+  }
+  // Of these parents alone, whatever the job's own failures.
+  Prerequisites(const Job& job, const Job::Parents& parents);
 
   Outcome of(uint32_t task) const;
   // Of the `--after` parents alone.

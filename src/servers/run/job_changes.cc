@@ -17,12 +17,16 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
   order.set_action(change.action() == proto::JobChange::REDO ? stored::Order::REDO : stored::Order::RETRY);
   order.set_frames(change.frames());
   order.set_dependants(change.dependants());
-  if (change.admin_pass().empty()) {
-    order.set_account(job.record.account());
-  } else {
-    const Capability pass = WICK_TRY(Capability::from_wire(change.admin_pass()));
-    WICK_TRY(farm.context.session.permits().check(pass, ObjectKind::admin_pass, kWrite,
-                                                  farm.context.loop().now() + kPassCheckTime));
+  if (change.dependants() || !change.admin_pass().empty()) {
+    const bool everyone = !change.admin_pass().empty();
+    if (!everyone && change.run_pass().empty())
+      return fail(Code::denied, "this client does not say whose dependants to retry; upgrade it");
+    const Capability pass =
+        WICK_TRY(Capability::from_wire(everyone ? change.admin_pass() : change.run_pass()));
+    WICK_TRY(farm.context.session.permits().check(pass,
+                                                  everyone ? ObjectKind::admin_pass : ObjectKind::run_pass,
+                                                  kWrite, farm.context.loop().now() + kPassCheckTime));
+    if (!everyone) order.set_account(sequence_of(pass.object));
   }
   if (change.has_time_limit_ms()) order.set_time_limit_ms(change.time_limit_ms());
   if (change.has_cores() || change.has_memory()) {

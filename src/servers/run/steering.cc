@@ -1,7 +1,5 @@
 #include "servers/run/steering.h"
 
-#include "servers/run/dependencies.h"
-
 namespace wick::run {
 namespace {
 
@@ -9,6 +7,10 @@ using Order = stored::Order;
 
 // Whether the order can undo a failure, and so make finished jobs unfinished again.
 bool revives(const Order& order) { return order.action() != Order::KILL; }
+
+bool runs_again(const Order& order) {
+  return order.action() == Order::RETRY || order.action() == Order::REDO;
+}
 
 bool changes_needs(const Order& order) {
   return order.has_cores() || order.has_memory() || order.has_time_limit_ms();
@@ -26,8 +28,11 @@ bool Steering::Pass::names(const Job& job, uint32_t task) const {
   return first < end;
 }
 
-std::optional<Progress> Steering::Pass::outcome(const Job& job, uint32_t task) const {
+std::optional<Progress> Steering::Pass::outcome(const Job& job, const Prerequisites& parents,
+                                                uint32_t task) const {
   if (!names(job, task)) return std::nullopt;
+  // It would be cancelled at once, even if it had succeeded.
+  if (runs_again(order) && parents.of(task).verdict == Verdict::failed) return std::nullopt;
   const Progress state = job.tasks[task].state;
   const auto when = [](bool holds, Progress next) { return holds ? std::optional(next) : std::nullopt; };
   switch (order.action()) {
@@ -58,15 +63,31 @@ Result<uint32_t> Steering::kill(const std::shared_ptr<Job>& job, std::string why
   return begin(job, order);
 }
 
-Result<uint32_t> Steering::count(const Job& job, const Pass& pass) {
+Result<uint32_t> Steering::count(const Job& job, const Job::Parents& parents, const Pass& pass) {
   uint32_t changed = 0;
+  uint32_t failures_left = 0;
   for (Span rest = job.tasks.all(); !rest.empty();) {
     WICK_TRY(journal_.pace());
-    const Span slice = rest.take(kSlice);
-    journal_.charge(kJobCost + slice.end - slice.first);
-    for (uint32_t task = slice.first; task < slice.end; ++task) changed += pass.outcome(job, task) ? 1 : 0;
+    const Prerequisites prerequisites(job, parents);
+    const Span slice = take_slice(rest, pass, prerequisites);
+    journal_.charge(kJobCost);
+    for (uint32_t task = slice.first; task < slice.end; ++task) {
+      if (pass.outcome(job, prerequisites, task)) {
+        ++changed;
+      } else if (job.tasks[task].state == proto::FAILED) {
+        ++failures_left;
+      }
+    }
   }
-  return changed;
+  const bool stays_stopped = job.record.max_failures() != 0 && failures_left >= job.record.max_failures();
+  return runs_again(pass.order) && stays_stopped ? 0 : changed;
+}
+
+Span Steering::take_slice(Span& rest, const Pass& pass, const Prerequisites& parents) {
+  const uint32_t cost = runs_again(pass.order) ? parents.cost() : 1;
+  const Span slice = rest.take(std::max(kSlice / cost, 1U));
+  journal_.charge(uint64_t{slice.end - slice.first} * cost);
+  return slice;
 }
 
 Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& order) {
@@ -76,25 +97,24 @@ Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& o
   uint32_t changed = 0;
   do {
     wait_until_settled(*job);
-    changed = WICK_TRY(count(*job, pass));
+    changed = WICK_TRY(count(*job, parents, pass));
   } while (job->record.has_order());
   if (job->record.forgotten()) return no_such_job();
   if (changed == 0 && (job->finished() || !changes_needs(order))) return 0;
 
-  Span rest = job->tasks.all();
+  Span rest = changed == 0 ? Span() : job->tasks.all();
   jobs_.amend(*job, parents, [&] {
     *job->record.mutable_order() = order;
-    if (order.action() != Order::SKIP) job->record.set_why(order.why());
-    const bool runs_again = order.action() == Order::RETRY || order.action() == Order::REDO;
-    if (job->record.service() && runs_again && changed > 0)
+    if (order.action() != Order::SKIP && changed > 0) job->record.set_why(order.why());
+    if (job->record.service() && runs_again(order) && changed > 0)
       job->record.set_revivals(job->record.revivals() + 1);
     if (order.has_cores()) job->record.set_cores(order.cores());
     if (order.has_memory()) job->record.set_memory(order.memory());
     if (order.has_time_limit_ms()) job->record.set_time_limit_ms(order.time_limit_ms());
     job->record_changed = true;
   });
-  apply(*job, pass, rest.take(kSlice));
-  if (rest.empty() && !revives(order)) {
+  apply(*job, pass, rest);
+  if (changed == 0 || (rest.empty() && !revives(order))) {
     end(*job);
   } else {
     start_thread(job, rest);
@@ -102,10 +122,11 @@ Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& o
   return changed;
 }
 
-void Steering::apply(Job& job, const Pass& pass, Span slice) {
-  journal_.charge(slice.end - slice.first);
+void Steering::apply(Job& job, const Pass& pass, Span& rest) {
+  const Prerequisites parents(job, job.parents);
+  const Span slice = take_slice(rest, pass, parents);
   for (uint32_t task = slice.first; task < slice.end; ++task) {
-    const std::optional<Progress> next = pass.outcome(job, task);
+    const std::optional<Progress> next = pass.outcome(job, parents, task);
     if (!next) continue;
     if (job.tasks[task].state == proto::RUNNING) {
       attempts_.stop(job.running.at(task), *next);
@@ -133,7 +154,7 @@ Result<void> Steering::carry_out(Job& job, Span rest) {
   const Pass pass{order, WICK_TRY(read_frames(loop_, order.frames(), UINT32_MAX))};
   while (!rest.empty()) {
     WICK_TRY(journal_.pace());
-    apply(job, pass, rest.take(kSlice));
+    apply(job, pass, rest);
   }
   if (!revives(order)) return {};
   // Undoing a failure may bring back tasks in slices that have been passed, and the descendants must see

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "servers/run/attempts.h"
-#include "servers/run/stale_tasks.h"
+#include "servers/run/dependencies.h"
 
 namespace wick::run {
 
@@ -32,11 +32,13 @@ class Steering {
 
     bool names(const Job& job, uint32_t task) const;
     // What the task becomes, if the order changes it.
-    std::optional<Progress> outcome(const Job& job, uint32_t task) const;
+    std::optional<Progress> outcome(const Job& job, const Prerequisites& parents, uint32_t task) const;
   };
 
-  Result<uint32_t> count(const Job& job, const Pass& pass);
-  void apply(Job& job, const Pass& pass, Span slice);
+  Result<uint32_t> count(const Job& job, const Job::Parents& parents, const Pass& pass);
+  // These two remove one slice from the front of `rest`.
+  Span take_slice(Span& rest, const Pass& pass, const Prerequisites& parents);
+  void apply(Job& job, const Pass& pass, Span& rest);
   void start_thread(const std::shared_ptr<Job>& job, Span rest);
   Result<void> carry_out(Job& job, Span rest);
   Result<void> find_stale(const Job& job, const Pass& pass, StaleTasks& stale);

@@ -179,6 +179,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   record.set_priority(submission.priority());
   record.set_retries(submission.retries());
   record.set_max_running(submission.max_running());
+  record.set_has_outputs(!submission.process().outputs().empty());
   record.set_max_failures(submission.max_failures());
   record.set_show(submission.show());
   record.set_cores(process.cores());

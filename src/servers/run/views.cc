@@ -130,6 +130,17 @@ proto::TaskStatus task_status(const Job& job, uint32_t index) {
   return status;
 }
 
+// The last attempt up to that number which was lost since the task was last queued by hand, or 0.
+Result<uint32_t> lost_attempt(Farm& farm, uint64_t job, uint32_t task, uint32_t last) {
+  for (uint32_t number = last; number > 0; --number) {
+    const auto attempt = WICK_TRY(farm.journal.get<proto::Attempt>(key(Table::attempt, job, task, number)));
+    const bool requeued = attempt && attempt->requeued();
+    if (requeued && attempt->ending().cause() == proto::Ending::LOST) return number;
+    if (!requeued && number != last) break;
+  }
+  return 0;
+}
+
 // Up to `limit` ids, newest first, and where the next page starts.
 Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& query,
                           std::vector<uint64_t>& ids) {
@@ -204,6 +215,8 @@ Result<proto::JobNews> job_news(Farm& farm, const Job& job) {
     if (!attempt) return fail(Code::not_found, "the job has been forgotten");
     *news.mutable_deciding() = for_readers(farm, *attempt);
   }
+  if (job.record.has_outputs() && !job.record.service() && !is_done(news.deciding_task().state()))
+    news.set_doubtful_attempt(WICK_TRY(lost_attempt(farm, job.id(), task, number)));
   return news;
 }
 
