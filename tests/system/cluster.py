@@ -15,7 +15,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import textwrap
 import time
 import traceback
 import unittest
@@ -47,10 +46,10 @@ Word = str | bytes | int | Path
 def last_step(test: Callable[..., None]) -> range:
     """The lines of its last statement, not counting one that only cleans up."""
     lines, first = inspect.getsourcelines(test)
-    step: Any = ast.parse(textwrap.dedent("".join(lines)))
+    step: Any = ast.parse("class Its:" + "\n" * (first - 1) + "".join(lines))
     while hasattr(step, "body"):
         step = step.body[-1]
-    return range(first + step.lineno - 1, first + step.end_lineno)
+    return range(step.lineno, step.end_lineno + 1)
 
 
 def known_bug(symptom: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
