@@ -7,6 +7,7 @@
 **Cause.** Salvage did not look at link sets.
 
 **Fix.** It compares each set with the entries that say that they are in it, and joins the names of one file and serial.
+`fsck` reports a set that disagrees with its entries.
 
 **Cost.** One more listing of all names for each group after a recovery, and up to four if links need mending. A name in a sealed
 directory that is in no set cannot join one.

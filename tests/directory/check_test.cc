@@ -35,6 +35,26 @@ void plant(SimCluster& cluster, const Capability& object, const std::string& nam
   });
 }
 
+TEST(Check, FindsWrongCountsOfHardLinksAfterARecovery) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
+    cluster.recover(cluster.names(Role::server));
+    cluster.loop().sleep_for(30s);
+    const Capability top = names.make("/d");
+    must(names.hard_link({top, {"a"}}, must(names.write({top, {"a"}}, "")).serial, {top, {"b"}}));
+    EXPECT_THAT(problems(cluster), IsEmpty());
+    plant(cluster, top, "b", [](stored::Step& step) { step.mutable_remove()->set_moves(true); });
+    must(names.write({top, {"c"}}, ""));
+    const uint64_t set = names.get("/d/a").link_set;
+    plant(cluster, top, "c", [&](stored::Step& step) {
+      step.mutable_put()->set_set_attributes(true);
+      step.mutable_put()->mutable_link()->set_set(set);
+      step.mutable_put()->mutable_link()->set_member(1);
+    });
+    EXPECT_THAT(problems(cluster), ElementsAre(HasSubstr("/d/a: its count"), HasSubstr("/d/c: its count")));
+  });
+}
+
 TEST(Check, CountsASoundTree) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     names.make("/a/b");

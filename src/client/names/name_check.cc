@@ -165,6 +165,8 @@ class Checker {
         return fault("its file does not count this name, so it could be reclaimed: save it again");
       case AuditReply::WRONG_SIZE:
         return fault("its size is not that of its file");
+      case AuditReply::MISCOUNTED:
+        return fault("its count of hard links has been wrong since a recovery");
       case AuditReply::WRONG_PARENT:
         return fault("the directory records another parent");
       default:

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "servers/directory/keys.h"
+#include "servers/directory/mending_service.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -13,7 +14,15 @@ using proto::AuditReply;
 constexpr size_t kChecksAtOnce = 64;
 constexpr int kCensusPage = 4096;
 
-Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const stored::Entry& entry) {
+Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const std::string& name,
+                                  const stored::Entry& entry) {
+  // Only a recovery can part an entry from its member.
+  if (entry.has_link() && names.context().replicas.era() != 0) {
+    stored::Link placed = entry.link();
+    placed.set_directory(directory);
+    placed.set_name(name);
+    if (!WICK_TRY(agrees_with_its_set(names, placed))) return AuditReply::MISCOUNTED;
+  }
   if (entry.object() == 0) return AuditReply::SOUND;
   proto::InspectRequest request;
   request.set_object(entry.object());
@@ -58,9 +67,10 @@ Result<void> judge_entries(NameGroup& names, uint64_t directory, std::span<const
                            AuditReply& reply) {
   reply.mutable_verdicts()->Resize(static_cast<int>(entries.size()), AuditReply::SOUND);
   return parallel_for(names.loop(), entries.size(), kChecksAtOnce, [&](size_t index) -> Result<void> {
-    const auto verdict = WICK_TRY(judge(names, directory, entries[index]));
+    const std::string& name = reply.page().entries(static_cast<int>(index)).name();
+    const auto verdict = WICK_TRY(judge(names, directory, name, entries[index]));
     if (verdict == AuditReply::SOUND) return {};
-    const auto now = WICK_TRY(names.inspect(directory, reply.page().entries(static_cast<int>(index)).name()));
+    const auto now = WICK_TRY(names.inspect(directory, name));
     if (now.entry().version() == entries[index].version())
       reply.set_verdicts(static_cast<int>(index), verdict);
     return {};

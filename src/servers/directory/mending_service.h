@@ -8,6 +8,9 @@
 
 namespace wick::directory {
 
+// If this is true of each of a set's entries, its count is exact.
+Result<bool> agrees_with_its_set(NameGroup& names, const stored::Link& placed);
+
 class MendingService : public proto::MendingService {
  public:
   MendingService(NameGroup& names, Coordinator& coordinator)
@@ -24,6 +27,8 @@ class MendingService : public proto::MendingService {
   Result<proto::Nothing> count_again(Call& call, const proto::CountedName& name) override;
   Result<proto::Nothing> uncount(Call& call, const proto::CountedName& name) override;
   Result<proto::Nothing> count_together(Call& call, const proto::TwoNames& request) override;
+  Result<proto::Agreement> check_place(Call& call, const proto::CountedName& name) override;
+  Result<proto::Agreement> check_set(Call& call, const proto::CountedName& name) override;
 
   Result<proto::Nothing> carry_out(Plan plan, Call& call);
   Result<std::vector<uint64_t>> loop_through(uint64_t directory);

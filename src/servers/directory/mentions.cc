@@ -69,14 +69,6 @@ struct Page {
     if (is_wanted) *mentions.add_names() = counted(key, name, entry);
   }
 
-  void add_member(const stored::Link& link) {
-    proto::CountedName& member = *mentions.add_members();
-    member.set_directory(link.directory());
-    member.set_name(link.name());
-    member.set_set(link.set());
-    member.set_member(link.member());
-  }
-
   void add_handover(std::string_view key, const stored::Entry& entry) {
     proto::Handover& handover = *mentions.add_handovers();
     handover.set_group(own);
@@ -101,12 +93,21 @@ struct Page {
       // A name that may be put back stays counted until that is settled.
       if (past.kept()) add_if_linked(key, key::name_in_history(key), past.entry());
     } else if (key.starts_with(key::kLinkSets) && key.size() > key::link_set(0).size()) {
-      add_member(parse_record<stored::Link>(value));
+      *mentions.add_members() = name_of(parse_record<stored::Link>(value));
     }
   }
 };
 
 }  // namespace
+
+proto::CountedName name_of(const stored::Link& link) {
+  proto::CountedName member;
+  member.set_directory(link.directory());
+  member.set_name(link.name());
+  member.set_set(link.set());
+  member.set_member(link.member());
+  return member;
+}
 
 Result<proto::Mentions> list_mentions(NameGroup& names, View& view, const proto::MentionsCursor& cursor) {
   Page page{names.id(), static_cast<GroupId>(cursor.group())};

@@ -6,6 +6,7 @@
 
 namespace wick::directory {
 
+proto::CountedName name_of(const stored::Link& link);
 Result<proto::Mentions> list_mentions(NameGroup& names, View& view, const proto::MentionsCursor& cursor);
 
 }  // namespace wick::directory
