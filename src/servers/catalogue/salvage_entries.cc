@@ -26,7 +26,7 @@ struct Survey {
   // The names of the inodes that the round before found to be divided. All names would take too much memory.
   std::map<Inode, std::vector<CountedName>> divided;
   std::unordered_map<uint64_t, int64_t> seen_until;  // By serial.
-  std::vector<proto::Handover> handovers;
+  std::vector<proto::HandedOver> handovers;
 
   void take(const proto::Mentions& page) {
     for (const CountedName& each : page.members()) members[{each.set(), each.member()}] = each;
@@ -57,8 +57,8 @@ struct Survey {
 
 Result<void> shelter_handovers(const MendingCalls& calls, Survey& survey) {
   // The latest copy has the latest attributes.
-  std::ranges::sort(survey.handovers, std::greater(), &proto::Handover::made);
-  for (const proto::Handover& each : survey.handovers) {
+  std::ranges::sort(survey.handovers, std::greater(), &proto::HandedOver::made);
+  for (const proto::HandedOver& each : survey.handovers) {
     // History from before the entry was made does not show that it has arrived.
     if (std::exchange(survey.seen_until[each.serial()], INT64_MAX) <= each.made())
       WICK_TRY(calls.mend(each.group(), &MendingStub::shelter_handover, each, each.serial()));

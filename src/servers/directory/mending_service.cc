@@ -66,7 +66,7 @@ Result<proto::Nothing> MendingService::carry_out(Plan plan, Call& call) {
   return coordinator_.carry_out<proto::Nothing>(std::move(plan), call, {});
 }
 
-Result<proto::Nothing> MendingService::shelter_handover(Call& call, const proto::Handover& handover) {
+Result<proto::Nothing> MendingService::shelter_handover(Call& call, const proto::HandedOver& handover) {
   if (!handover.key().starts_with(key::kHandovers)) return fail(Code::invalid, "that is not a handover");
   stored::Entry entry = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Entry> {
     return get_record<stored::PastEntry>(view, handover.key()).value_or(stored::PastEntry()).entry();

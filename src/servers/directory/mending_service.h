@@ -23,7 +23,7 @@ class MendingService : public proto::MendingService {
   Result<proto::Nothing> shelter(Call& call, const proto::NamedFile& file) override;
   Result<proto::Nothing> rehome(Call& call, const proto::DirectoryHome& suspect) override;
   Result<proto::Nothing> break_loop(Call& call, const proto::DirectoryHome& suspect) override;
-  Result<proto::Nothing> shelter_handover(Call& call, const proto::Handover& handover) override;
+  Result<proto::Nothing> shelter_handover(Call& call, const proto::HandedOver& handover) override;
   Result<proto::Nothing> count_again(Call& call, const proto::CountedName& name) override;
   Result<proto::Nothing> uncount(Call& call, const proto::CountedName& name) override;
   Result<proto::Nothing> count_together(Call& call, const proto::TwoNames& request) override;

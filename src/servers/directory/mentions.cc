@@ -70,7 +70,7 @@ struct Page {
   }
 
   void add_handover(std::string_view key, const stored::Entry& entry) {
-    proto::Handover& handover = *mentions.add_handovers();
+    proto::HandedOver& handover = *mentions.add_handovers();
     handover.set_group(own);
     handover.set_key(std::string(key));
     handover.set_serial(entry.serial());
