@@ -9,7 +9,8 @@ began a third.
 
 **Fix.** A log has only one periodic save at a time. A `close` or `fsync` that has waited behind it first asks the servers with
 the time that it has left.
+Any other file's close took a second timeout to give its name back, which it now does in the background.
 
 **Cost.** One lookup in a call that has waited for over a second.
 
-**Test.** `test_a_close_does_not_wait_out_one_timeout_after_another` in `tests/system/test_mount_unheard_saves.py`.
+**Test.** `tests/system/test_mount_close_timeouts.py`.

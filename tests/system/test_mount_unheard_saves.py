@@ -1,11 +1,13 @@
 """A save whose answer is lost takes effect once, whoever sends it again."""
 
 import os
-import time
+import signal
 
 from cluster import eventually
 from mounts import MountTest, shell
 from test_mount_locks import Holder
+
+import wick
 
 
 class UnheardSaves(MountTest):
@@ -27,7 +29,9 @@ class UnheardSaves(MountTest):
             if before:
                 log.write_text(before)
             self.assertEqual(self.writer(f"f = open('{log.name}', 'ab', 0)"), "ok")
+            self.mount.process.send_signal(signal.SIGSTOP)
             self.cluster.run("fault", "partition", "s0,s1,s2,w1", "--one-way")
+            self.mount.process.send_signal(signal.SIGCONT)
             self.assertNotEqual(self.writer(steps), "ok")
             if log.exists() and log.read_text() == text:
                 return log
@@ -70,15 +74,15 @@ class UnheardSaves(MountTest):
         self.heal()
         eventually(lambda: (self.b / "log").read_text() == "a1 b1 a2 b2 a3", what="the last line")
 
-    def test_a_close_does_not_wait_out_one_timeout_after_another(self):
-        mount, folder = self.new_mount("w0", "--timeout", "10s")
-        mount.statuses.append(123)
-        writer = Holder(self, folder)
-        self.assertEqual(writer("f = open('log', 'ab', 0); os.fsync(f)"), "ok")
+    def test_a_logs_last_lines_are_kept_although_the_version_that_they_followed_has_gone(self):
+        (self.b / "log").write_bytes(bytes(1 << 20))
+        self.assertEqual(self.writer("f = open('log', 'ab', 0)"), "ok")
         self.cluster.run("fault", "partition", "w0")
-        self.addCleanup(self.cluster.run, "fault", "heal")
-        # By then the log's own save is waiting for the servers.
-        self.assertEqual(writer("import time; f.write(b'line'); time.sleep(3)"), "ok")
-        began = time.monotonic()
-        self.assertEqual(writer("f.close()"), "EIO")
-        self.assertLess(time.monotonic() - began, 20)
+        self.assertEqual([self.writer("f.write(b'last')"), self.writer("f.close()")], ["ok", "EIO"])
+        with wick.connect(self.cluster.dir, node="w1") as system:
+            system.destroy(system.lookup(f"{self.name}/log").capability)
+        shell("rm log; touch log", self.b)
+        self.heal()
+        kept = eventually(lambda: [each for each in self.cluster.json("history", f"{self.name}/log")
+                                   if each["unfinished"]])
+        self.assertEqual(self.cluster.text("cat", kept[0]["capability"]), "last")

@@ -27,6 +27,11 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
   writing.spoil(state, std::move(cause), place);
   inode.superseded = true;
   if (place.parent) kernel_cache_.drop(*place.parent, place.name);
+  // Servers that have been silent for one timeout are told in the background.
+  if (is_outage(writing.failure())) {
+    writing.pending_version = nullptr;
+    writing.reservation = nullptr;
+  }
   writing.let_go_of_name();
   return writing.failure();
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <syslog.h>
 
+#include "client/files/hash_tree.h"
 #include "mount/drafts/late_log.h"
 #include "mount/fuse/detached.h"
 #include "protocol/retry.h"
@@ -33,6 +34,19 @@ std::vector<Home> homes_of(const Place& place, const Capability& root) {
   return homes;
 }
 
+// What can still be read of a draft from that offset on, with zeros for the rest.
+Result<std::unique_ptr<Draft>> remains_of(const Client& client, Draft& draft, uint64_t from) {
+  std::unique_ptr<Draft> remains = Files(client).draft();
+  for (uint64_t offset = from, size = 0; offset < draft.size(); offset += size) {
+    size = files::kChunkSize - offset % files::kChunkSize;
+    const Result<Bytes> bytes = draft.read(offset, size);
+    if (!bytes && may_pass(bytes.error())) return fail(bytes.error());
+    if (bytes) WICK_TRY(remains->write(offset - from, bytes->view()));
+    client.session.loop().yield();
+  }
+  return remains;
+}
+
 }  // namespace
 
 struct HistoryKeeper::Case {
@@ -42,8 +56,21 @@ struct HistoryKeeper::Case {
     std::shared_ptr<Draft> draft;
     std::shared_ptr<void> hold;
     std::vector<Home> homes;
+    uint64_t unsaved_from = 0;
+    bool is_partial = false;
     std::optional<LateLog> late_log = std::nullopt;
   };
+
+  // The version that the draft began from may have been erased during a long outage.
+  static Result<Upload> upload(const Client& client, Work& work) {
+    Result<Upload> whole = work.draft->upload();
+    if (whole || may_pass(whole.error()) || work.is_partial) return whole;
+    std::unique_ptr<Draft> remains = WICK_TRY(remains_of(client, *work.draft, work.unsaved_from));
+    if (remains->size() == 0) return whole;
+    work.draft = std::move(remains);
+    work.is_partial = true;
+    return work.draft->upload();
+  }
 
   void save(const Client& client, Work& work, bool patient) {
     const auto patiently = [&](const auto& attempt) {
@@ -60,11 +87,12 @@ struct HistoryKeeper::Case {
         NameOptions options = {.mode = entry.mode, .modified = entry.modified, .unfinished = true};
         const Target target = {home.directory, {entry.name}};
         if (work.draft == nullptr) return Names(client).link(target, entry.capability, options);
-        return Names(client).save(target, WICK_TRY(work.draft->upload()), options);
+        return Names(client).save(target, WICK_TRY(upload(client, work)), options);
       });
       remedy = kept ? fmt::format("`wick restore {} {}` brings back what was written", quoted_name(home.path),
                                   kept->version)
                     : "it could not be kept in the history either: " + kept.error().message;
+      if (kept && work.is_partial) remedy += ", but not the parts that the servers no longer have";
       if (kept || (kept.error().code != Code::not_found && kept.error().code != Code::bad_capability)) return;
     }
   }
@@ -95,7 +123,8 @@ void HistoryKeeper::keep(const Inode& inode) {
   Case::Work work = {.entry = inode.entry,
                      .draft = writing.draft,
                      .hold = writing.hold,
-                     .homes = homes_of(writing.spoiled_at(), client_.login.root)};
+                     .homes = homes_of(writing.spoiled_at(), client_.login.root),
+                     .unsaved_from = writing.grown_from().value_or(0)};
   work.entry.name = writing.spoiled_at().name;
   // A job may change no name after its end.
   if (!for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&

@@ -6,10 +6,11 @@
 namespace wick::mount {
 
 LateLog::LateLog(const Inode& log)
-    : target_(log.target()), entry_(log.entry), draft_(log.writing->draft), unheard_(log.writing->unheard) {
-  const Writing& writing = *log.writing;
-  if (writing.only_appended() || writing.interim_version != 0) appended_from_ = writing.appended_from();
-}
+    : target_(log.target()),
+      entry_(log.entry),
+      draft_(log.writing->draft),
+      appended_from_(log.writing->grown_from()),
+      unheard_(log.writing->unheard) {}
 
 Result<void> LateLog::save(const Client& client) {
   uint64_t tried_at = 0;

@@ -65,7 +65,7 @@ void Writing::forget_emptying() {
 }
 
 void Writing::merge_through(uint64_t offset) {
-  WICK_CHECK(only_appended() || interim_version != 0);
+  WICK_CHECK(grown_from().has_value());
   origin_ = Origin::merged;
   appended_from_ = offset;
 }

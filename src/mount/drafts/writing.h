@@ -89,6 +89,10 @@ class Writing {
 
   // The size when it was last published, while `only_appended`.
   uint64_t appended_from() const { return appended_from_; }
+  // The same, if bytes have only been added to its end since, in whatever way.
+  std::optional<uint64_t> grown_from() const {
+    return only_appended() || interim_version != 0 ? std::optional(appended_from_) : std::nullopt;
+  }
   // These two are for a spoiled draft. The place is where it was then, since its name may be removed later.
   const Error& failure() const { return *failure_; }
   const Place& spoiled_at() const { return spoiled_at_; }
