@@ -14,5 +14,16 @@ opened or written it. A `fork` outdates both, and Linux tells a mount of none. T
 has an open of its own.
 
 A sharer is not always working under the lock. In `flock 9; render > frame & flock -u 9`, the render has the descriptor. Publishing its file would replace a good frame with half of one.
-So another's unlock publishes a sharer's changes to a saved file, and not a file that it is writing afresh. When the lock ends with its last close, no sharer has it any more, and all
-that they wrote while they had it is published.
+So another's unlock leaves a sharer's open files alone. When the lock ends with its last close, no sharer has it any more, and all that they wrote while they had it is published.
+
+## Wrong guesses
+
+An independent check of the first version found these.
+
+| Guess | What happened | Now |
+| --- | --- | --- |
+| A sharer's edit in place is an update under the lock, so any unlock may publish it | Half an edit stayed after its writer was killed | Not published. If the next holder saves first, the edit fails loudly |
+| An orphan with the lock file shares whichever lock is held on it | A stranger's `flock` published its half frame | It is put with an open whose opener has ended. Only if the lock's takers have all ended too is that still unsure |
+| A lock should fail if one of the taker's edits is out of date | `sqlite3` failed for a descriptor that it had merely inherited | Only that file's save fails |
+| A look in `/proc` at each lock is cheap | Beside any open log, a `SELECT` took 1.7 ms instead of 0.05, and 12 ms with 800 descriptors, on a loaded machine | A log that can only be appended to needs no look. Beside another process's other unsaved files, that cost stands |
+| Only takers need refreshing | A child read a stale counter under its parent's lock | Descendants that have the lock file are refreshed too |

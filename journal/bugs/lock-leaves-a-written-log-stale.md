@@ -6,7 +6,7 @@
 
 **Cause.** A lock refreshed only drafts with nothing unsaved.
 
-**Fix.** It refreshes the takers' other files as it does the locked one: unsaved changes are first saved onto the newer version. If they cannot be, the lock fails.
+**Fix.** Unsaved appends are first saved onto the newer version, as they are for the locked file itself.
 
 **Cost.** Such a lock waits for that save.
 

@@ -63,7 +63,7 @@ class Filters(MountTest):
     def test_nor_which_file_gets_the_number_of_its_input(self):
         (self.a / "filter.py").write_text("import sys, time\nlines = open(0).read()\n"
                                           "with open(*sys.argv[1:]): time.sleep(1); print(lines, end='')")
-        files = "log a", "filter.py r", "/etc/passwd r", "/dev/shm/scratch w+"
+        files = "log a", "filter.py r", "/etc/passwd r", "/dev/shm/scratch w+", "/dev/null r"
         self.expect(b"whole\n", *(f"exec > >(exec python3 filter.py {file}); echo whole" for file in files))
 
     def start(self, script):
@@ -81,8 +81,9 @@ class Filters(MountTest):
             self.assertNotEqual(run.wait(), 0)
 
     def test_so_does_one_that_crashes(self):
-        done = self.job(f"exec > >({OUTLIVE}; sleep 1; kill -SEGV $BASHPID)", status=125)
-        self.assertIn(b"did not finish", done.stderr)
+        for death in "SEGV", "KILL":
+            done = self.job(f"exec > >({OUTLIVE}; sleep 3; kill -{death} $BASHPID)", status=125)
+            self.assertIn(b"did not finish", done.stderr)
 
     def test_a_shells_child_has_the_grace_period_after_run_is_told_to_end(self):
         child = 'trap "sleep 1; echo saved > checkpoint; exit" TERM; echo; while :; do sleep .1; done'

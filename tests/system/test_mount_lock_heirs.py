@@ -114,12 +114,38 @@ class Heirs(MountTest):
                                     "fork(lambda: (lock.close(), os.write(w, b'.'))); os.read(r, 1)\n"
                                     "f = open('table', 'wb', 0); f.write(b'new'); lock.close()")
 
-    def test_a_parents_unlock_publishes_a_childs_update_but_not_its_half_frame(self):
-        for mode, wanted in ("r+b", "new"), ("wb", "old"):
+    def test_a_parents_unlock_publishes_no_half_file_of_a_child(self):
+        for mode in "r+b", "wb":
             self.check_next_taker_reads(
-                wanted, "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
+                "old", "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
                 "fork(lambda: (os.read(r, 1), flock(lock, LOCK_UN)))\n"
-                f"f = open('table', '{mode}', 0); f.write(b'new'); os.write(w, b'.')")
+                f"f = open('table', '{mode}', 0); f.write(b'ne'); os.write(w, b'.')")
+
+    def test_nor_does_a_strangers_lock_that_of_an_orphan_with_the_same_lock_file(self):
+        self.start("lock = open('lock'); orphan(); pause()\n"
+                   "f = open('table', 'wb', 0); f.write(b'ne'); pause()", self.a)
+        with subprocess.Popen(["flock", "lock", "sh", "-c", "echo; cat"], cwd=self.a, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE) as stranger:
+            stranger.stdout.readline()
+            self.go_on()
+        self.assertEqual(self.under_lock("cat table"), "old")
+
+    def test_a_parents_lock_refreshes_the_files_of_a_child_that_shares_it(self):
+        self.start("lock = open('lock'); ask, answer = os.pipe(), os.pipe()\n"
+                   "fork(lambda: (os.read(ask[0], 1), flock(lock, LOCK_EX), os.write(answer[1], b'.')))\n"
+                   "f = open('table', 'r+'); pause(); os.write(ask[1], b'.'); os.read(answer[0], 1)\n"
+                   "pause(f.read())", self.a)
+        self.under_lock("printf new > table")
+        self.assertEqual(self.go_on(), "new")
+
+    def test_an_inherited_edit_that_is_out_of_date_fails_only_its_own_close(self):
+        edit = open(self.a / "table", "r+b", 0)
+        with subprocess.Popen(["sh", "-c", "cat; flock lock true"], cwd=self.a, stdin=subprocess.PIPE,
+                              pass_fds=[edit.fileno()]) as child:
+            edit.write(b"x")
+            (self.b / "table").write_text("new")
+        self.assertRaises(OSError, edit.close)
+        self.assertEqual((child.returncode, (self.b / "table").read_text()), (0, "new"))
 
     def test_unmapping_an_old_view_keeps_a_newer_lock(self):
         self.start("libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"

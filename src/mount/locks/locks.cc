@@ -42,8 +42,6 @@ bool has_shared_range(const LockRanges& held) {
   return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
 
-bool is_update(const Inode& inode) { return inode.writing && !inode.writing->is_all_new(); }
-
 }  // namespace
 
 Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind)
@@ -157,7 +155,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
       if (gives_up_exclusive(held, {})) holder.dropped = inode->writing->failure();
     }
   }
-  const std::vector<InodeRef> writable = writable_by(takers, *inode);
+  const std::vector<InodeRef> writable = guarded_by(*inode, call.kind, takers);
   if (const auto holder = file->holders.find(call.owner); holder != file->holders.end())
     holder->second.takers_files = {writable.begin(), writable.end()};
   Result<void> fresh = refresh(tree_, *inode, takers);
@@ -178,16 +176,25 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   return fresh;
 }
 
-std::vector<InodeRef> Locks::writable_by(const std::set<pid_t>& processes, const Inode& except) const {
-  std::vector<InodeRef> files = tree_.drafts.open_files();
-  std::erase_if(files, [&](const InodeRef& each) { return each.get() == &except; });
-  const auto is_own = [&](const InodeRef& each) {
-    return each->writing && std::ranges::any_of(each->writing->writers.processes(),
-                                                [&](pid_t writer) { return processes.contains(writer); });
+// The files that the takers can write, and for an `flock` those of their descendants that have its file too.
+std::vector<InodeRef> Locks::guarded_by(const Inode& locked, FileLock::Kind kind,
+                                        const std::set<pid_t>& takers) const {
+  const auto is_taker = [&](pid_t process) { return takers.contains(process); };
+  const auto is_holder = [&](pid_t process) {
+    return is_taker(process) || (kind == kFlock && tree_.processes.is_or_descends_from(process, is_taker) &&
+                                 possessions_of(tree_, {process}).has_open(locked));
   };
-  if (std::ranges::all_of(files, is_own)) return files;
-  const Possessions has = possessions_of(tree_, processes);
-  std::erase_if(files, [&](const InodeRef& each) { return !is_own(each) && !has.may_write(*each); });
+  std::optional<Possessions> has;
+  std::vector<InodeRef> files = tree_.drafts.open_files();
+  std::erase_if(files, [&](const InodeRef& each) {
+    const std::shared_ptr<Writing> writing = each->writing;
+    if (each.get() == &locked || !writing) return true;
+    if (std::ranges::any_of(writing->writers.processes(), is_holder)) return false;
+    // Nobody can read through such a descriptor, and its appends go to any version.
+    if (writing->has_appender && !writing->writers.is_mappable()) return true;
+    if (!has) has = possessions_of(tree_, takers);
+    return !has->may_write(*each);
+  });
   return files;
 }
 
@@ -211,7 +218,8 @@ Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall
 // Has Linux send what the party has written through mappings of other files than the locked one. That costs a
 // file its cached pages, so it is done only for those that are mapped. Gives the files that it may have
 // stored to.
-Result<Party::Files> Locks::collect_stores(const Party& party, const OpenDrafts& open) {
+Result<Party::Files> Locks::collect_stores(const Party& party, const std::set<pid_t>& processes,
+                                           const OpenDrafts& open) {
   std::vector<InodeRef> files = tree_.drafts.open_files();
   std::erase_if(files, [&](const InodeRef& each) {
     return each == party.inode || !open.contains(each->writing) || !each->writing->writers.is_mappable() ||
@@ -219,13 +227,12 @@ Result<Party::Files> Locks::collect_stores(const Party& party, const OpenDrafts&
   });
   Party::Files stored_to;
   if (files.empty()) return stored_to;
-  const Possessions takers = possessions_of(tree_, party.takers);
-  const Possessions sharers = party.sharers.empty() ? Possessions() : possessions_of(tree_, party.sharers);
+  const Possessions has = possessions_of(tree_, processes);
   for (const InodeRef& each : files) {
-    const bool is_mapped = takers.has_mapped(*each) || (sharers.has_mapped(*each) && is_update(*each));
+    const bool is_mapped = has.has_mapped(*each);
     if (is_mapped) WICK_TRY(tree_.kernel_cache.drop_pages(*each, 0, 0, tree_.client.deadline()));
     if (each->writing && each->writing->mapped &&
-        (is_mapped || takers.may_write(*each) || party.takers_files.contains(each)))
+        (is_mapped || has.may_write(*each) || party.takers_files.contains(each)))
       stored_to.insert(each);
   }
   return stored_to;
@@ -249,7 +256,10 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     if ((was_writer || leaves_memory) && pages == Pages::unsent)
       WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
     Party::Files stored_to;
-    if (was_writer) stored_to = WICK_TRY(collect_stores(holder, open));
+    // A sharer that outlives another's unlock may be a render in the background, with half a frame.
+    std::set<pid_t> finished = holder.takers;
+    if (!unlocker) finished.insert(holder.sharers.begin(), holder.sharers.end());
+    if (was_writer) stored_to = WICK_TRY(collect_stores(holder, finished, open));
     if (inode.writing && inode.writing->mapped) file->lock.keep_whole();
     share_drafts(inode, holder.process);
     // A reader's lock says nothing of the files that it is still writing.
@@ -258,10 +268,9 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
       keep_from_late_naming(each);
       const bool is_closed = each.writing->is(DraftState::pending) || each.writing->close_covered;
       const auto ref = each.weak_from_this();
-      // A sharer that outlives another's unlock may be a render in the background, with half a frame.
       return each.serial == inode.serial || is_written_by(*each.writing, holder.takers) ||
              stored_to.contains(ref) || (is_closed && holder.closed_by_children.contains(ref)) ||
-             (holder.written_by_sharers.contains(ref) && (!unlocker || is_update(each)));
+             (holder.written_by_sharers.contains(ref) && !unlocker);
     }));
     return was_writer ? publish_logs(open) : Result<void>();
   };

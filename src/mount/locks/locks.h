@@ -102,8 +102,10 @@ class Locks {
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& most,
                        const OpenDrafts& open, Pages pages, std::optional<pid_t> unlocker);
-  Result<Party::Files> collect_stores(const Party& party, const OpenDrafts& open);
-  std::vector<InodeRef> writable_by(const std::set<pid_t>& processes, const Inode& except) const;
+  Result<Party::Files> collect_stores(const Party& party, const std::set<pid_t>& processes,
+                                      const OpenDrafts& open);
+  std::vector<InodeRef> guarded_by(const Inode& locked, FileLock::Kind kind,
+                                   const std::set<pid_t>& takers) const;
   std::vector<Party*> parties_open_to(pid_t process);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
   static bool is_memory_of(const LockedFile& file, const Holder& holder);

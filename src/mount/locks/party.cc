@@ -17,6 +17,7 @@ void add_open_file(Party::Files& files, const InodeRef& file) {
 }
 
 // /proc does not say which open of a file a descriptor is. That of the nearest ancestor to have one is taken.
+// For an orphan, it is one whose opener has ended.
 bool has_another_open(const Tree& tree, pid_t process, const Party& party) {
   const Processes& processes = tree.processes;
   const Inode& locked = *party.inode;
@@ -29,11 +30,15 @@ bool has_another_open(const Tree& tree, pid_t process, const Party& party) {
       }
     }
   }
+  if (others.empty()) return false;
   bool is_taker = false;
-  return !others.empty() && processes.is_or_descends_from(process, [&](pid_t each) {
+  const auto has_opened_it = [&](pid_t each) {
     is_taker = party.takers.contains(each);
     return is_taker || others.contains(each);
-  }) && !is_taker;
+  };
+  if (processes.is_or_descends_from(process, has_opened_it)) return !is_taker;
+  const auto has_ended = [&](pid_t each) { return processes.has_ended(each); };
+  return std::ranges::any_of(others, has_ended) && !std::ranges::all_of(party.takers, has_ended);
 }
 
 }  // namespace

@@ -191,7 +191,9 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
     if (const Result<void> named = may_have_rival(*inode) ? give_stored_number(tree, *inode) : Result<void>();
         !named && may_pass(named.error()))
       return named;
-    if (!writing->spoiled() && !writing->lost_lock) WICK_TRY(bring_up_to_date(tree, *inode, takers));
+    // An edit that is out of date fails at its own save too.
+    const bool can_follow = writing->unpublished() && writing->only_appended() && !writing->lost_lock;
+    if (writing->is(DraftState::saved) || can_follow) WICK_TRY(bring_up_to_date(tree, *inode, takers));
   }
   return {};
 }

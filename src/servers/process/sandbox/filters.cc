@@ -115,15 +115,15 @@ struct Probe {
     struct stat status{};
     if (!copy || fstat(copy.get(), &status) != 0) return;
     is_pipe = S_ISFIFO(status.st_mode);
-    is_file = S_ISREG(status.st_mode) || S_ISDIR(status.st_mode);
-    if (!is_pipe && !S_ISSOCK(status.st_mode)) return;
+    is_file = !is_pipe && !S_ISSOCK(status.st_mode);
+    if (is_file) return;
     pollfd state{copy.get(), POLLRDHUP, 0};
     has_ended = poll(&state, 1, 0) == 1;
     ioctl(copy.get(), FIONREAD, &unread);
   }
 
   bool is_pipe = false;
-  bool is_file = false;
+  bool is_file = false;  // Or anything else that nobody feeds.
   bool has_ended = false;
   int unread = 0;
 };
@@ -182,8 +182,9 @@ class Census {
     const std::map<int, OpenFile>& files = processes_.at(pid).files;
     const auto input = files.find(STDIN_FILENO);
     if (input == files.end() || !input->second.reads) return true;
-    return (name_space_.contains(input->second.id.mount) || Probe(pid, STDIN_FILENO).is_file) &&
-           (input->second.writes || given().was_given_any(pid));
+    if (name_space_.contains(input->second.id.mount))
+      return input->second.writes || given().was_given_any(pid);
+    return Probe(pid, STDIN_FILENO).is_file && given().was_given_any(pid);
   }
 
   bool is_background(pid_t pid, const Input& input) {

@@ -135,7 +135,9 @@ void Stragglers::before_signal(int signal) {
 }
 
 void Stragglers::note_exit(pid_t pid, int status) {
-  const bool has_crashed = WIFSIGNALED(status) && std::ranges::count(kCrashes, WTERMSIG(status)) > 0;
+  // Until the others have come to rest, it may be dying because the command's last step was to kill it.
+  const int death = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  const bool has_crashed = std::ranges::count(kCrashes, death) > 0 || (awaits_filter_ && death == SIGKILL);
   if ((has_crashed || (signalled_ && status != 0)) && std::ranges::count(filters_.members, pid) > 0)
     stuck_filter_ = filters_.name;
 }
