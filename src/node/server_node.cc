@@ -18,6 +18,7 @@
 #include "servers/locate/locate_server.h"
 #include "servers/locate/table.h"
 #include "servers/run/run_server.h"
+#include "servers/storage/disk_witness.h"
 #include "shards/server_kernel.h"
 
 namespace wick {
@@ -94,6 +95,15 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   const Consent consent = [this, self = config.id](const Error& failure) {
     return may_set_aside(failure, self);
   };
+  if (const uint64_t progress =
+          files::progress_on_disks(session().loop(), disk_looks_, disks, keys_, config.id))
+    witness.found.merge({{{config.id, progress}}});
+  witness.note = [this, self = config.id, note = std::move(witness.note)](const Witnessed& known,
+                                                                          const std::string& batons) {
+    if (known.progress.contains(self)) witnessed_progress_ = known.progress.at(self);
+    if (note) note(known, batons);
+  };
+  disks.progress = [this] { return witnessed_progress_; };
   replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port(), consent, {},
                                       std::move(witness)));
   context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings,
@@ -165,8 +175,10 @@ Result<proto::NodeStatus> ServerNode::status(Call& call, const proto::Nothing& n
 Result<proto::NodeStorage> ServerNode::storage(Call& /*call*/, const proto::Nothing& /*nothing*/) {
   if (!serving_) return fail(Code::busy);
   proto::NodeStorage storage;
+  std::set<uint64_t> devices;
   for (proto::DiskState& disk : WICK_TRY(files_->disks())) {
-    if (disk.state() != proto::DiskState::RETIRING && disk.state() != proto::DiskState::EMPTIED) {
+    if (disk.state() != proto::DiskState::RETIRING && disk.state() != proto::DiskState::EMPTIED &&
+        (disk.device() == 0 || devices.insert(disk.device()).second)) {
       storage.set_disk_total(storage.disk_total() + disk.total());
       storage.set_disk_free(storage.disk_free() + disk.free());
     }

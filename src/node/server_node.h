@@ -36,6 +36,8 @@ class ServerNode final : public Node {
   Result<proto::NodeStorage> storage(Call& call, const proto::Nothing& nothing) override;
 
   ClusterKeys keys_;
+  Threads disk_looks_{session().loop()};
+  uint64_t witnessed_progress_ = 0;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Replicas> replicas_;
   std::optional<ServerContext> context_;

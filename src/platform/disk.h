@@ -82,6 +82,7 @@ class Store : public StoreReader {
 struct DiskSpace {
   uint64_t total = 0;
   uint64_t free = 0;
+  uint64_t device = 0;  // Folders that share their room have the same, unless it is 0.
 };
 
 // Names are relative to the folder, and may have `/` in them. Changes to names are synced before they

@@ -268,16 +268,19 @@ TEST(ChangingRoster, ADraftCountsAsShortUntilItsWriterHasCopiedItAgain) {
   }
 }
 
-TEST(ChangingRoster, TheDraftOfASleepingWriterCountsAsShort) {
-  bool counted = false;
+TEST(ChangingRoster, TheDraftOfASleepingWriterCountsAsShortUntilItHasTwoCopiesAgain) {
   SimCluster cluster(1, {.servers = 5});
   cluster.run([&] {
+    const std::string data = random_bytes(1, 80 * kChunk);
+    std::optional<Result<File>> saved;
     sim::Machine& desk = cluster.machine("w0");
     desk.start([&] {
       Fresh writer(cluster, desk.loop(), {.file_cache_bytes = 1 << 20});
       const auto draft = writer.files().draft();
-      must(draft->write(0, random_bytes(1, 80 * kChunk)));
-      desk.loop().sleep_until(kNever);
+      must(draft->write(0, data));
+      desk.loop().sleep_for(10s);
+      const Result<Upload> upload = draft->upload();
+      saved = upload ? writer.files().commit(*upload) : fail(upload.error());
     });
     cluster.loop().sleep_for(3s);
     std::vector<std::string> holders = cluster.names(Role::server);
@@ -285,16 +288,19 @@ TEST(ChangingRoster, TheDraftOfASleepingWriterCountsAsShort) {
                   [&](const std::string& name) { return volume_bytes(cluster, name) < 40 * kChunk; });
     ASSERT_FALSE(holders.empty());
     desk.pause();
-    cluster.kill(holders.front());
-    cluster.machine(holders.front()).wipe_disk();
-    cluster.start(holders.front());
-    cluster.loop().sleep_for(1min);
-    counted = short_of_copies(cluster) > 0;
+    for (const std::string& holder : holders) {
+      cluster.kill(holder);
+      cluster.loop().sleep_for(1200ms);
+      EXPECT_GT(short_of_copies(cluster), 0);
+      cluster.machine(holder).wipe_disk();
+      cluster.start(holder);
+      ASSERT_TRUE(becomes_whole(cluster));
+    }
     desk.resume();
-    cluster.kill("w0");
+    ASSERT_TRUE(cluster.eventually([&] { return saved.has_value(); }));
+    ASSERT_TRUE(succeeded(*saved));
+    EXPECT_TRUE(has_two_good_copies(cluster, {**saved, data}));
   });
-  if (!counted)
-    GTEST_SKIP() << "expected failure: the count of short files lacks the uploads of silent writers";
 }
 
 TEST(ChangingRoster, ADraftOutlivesRetirementsWhileItsWriterSleeps) {

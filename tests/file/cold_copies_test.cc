@@ -42,6 +42,12 @@ Saved& save_one(Racked& all, size_t size) {
       save(all.cluster.client(), all.cluster.loop().random_below(UINT64_MAX), size));
 }
 
+void rebuild_indexes(Racked& all) {
+  for (const std::string& name : all.cluster.names(Role::server))
+    all.cluster.on(name, [&](Client&) { must(all.cluster.machine(name).disk().remove("indexes-1")); });
+  all.restart(true);
+}
+
 // Borrowing has the index flushed.
 void flush_indexes(Racked& all) {
   all.saved.push_back(edit(all.cluster.client(), all.saved.front(), 0, "edited"));
@@ -116,6 +122,35 @@ TEST(ColdCopies, TheRightDisksAfterOldOnesHaveWhatAnErasedVersionHadLent) {
   });
 }
 
+TEST(ColdCopies, OldDataFoldersEraseNothingOnDisksThatAreCurrent) {
+  with_two_holders([](Racked& all) {
+    const std::vector<std::string> servers = all.cluster.names(Role::server);
+    const auto folder = [&](size_t server) -> auto& {
+      return dynamic_cast<sim::MemoryDisk&>(all.cluster.machine(servers[server]).disk());
+    };
+    all.restart(true, [&] {
+      for (const size_t server : {0, 1, 2}) folder(server).remember();
+    });
+    all.save_more(6);
+    all.cluster.loop().sleep_for(3s);
+    for (const std::string& name : servers) all.cluster.machine(name).lose_power();
+    for (const size_t server : {0, 1, 2}) {
+      all.racks[server].disk(1).copy(folder(server));
+      folder(server).roll_back();
+    }
+    // No client can tell them that they have gone back.
+    all.cluster.partition(servers);
+    for (const std::string& name : servers) all.cluster.start(name);
+    all.cluster.loop().sleep_for(2min);
+    EXPECT_EQ(all.count("file_blobs_erased_total"), 0);
+    all.restart(true, [&] {
+      all.cluster.world().heal();
+      for (const size_t server : {0, 1, 2}) folder(server).copy(all.racks[server].disk(1));
+    });
+    expect_whole(all);
+  });
+}
+
 TEST(ColdCopies, AScrubMendsTheVersionsThatAreSavedMeanwhile) {
   with_two_holders([](Racked& all) {
     for (size_t index = 0; index < 12; ++index) rot(all.racks[0].disk(0), save_one(all, 8 * kChunk));
@@ -165,6 +200,31 @@ TEST(ColdCopies, AnIdleServerFindsThemByItself) {
     remove_volumes(all, 0);
     all.cluster.loop().sleep_for(15s);
     expect_s0_alone_has_all(all);
+  });
+}
+
+TEST(ColdCopies, AScrubMendsARecordThatNoRebuiltIndexWouldList) {
+  with_two_holders([](Racked& all) {
+    for (const size_t size : {size_t{50'000}, 3 * kChunk}) {
+      const Saved& file = save_one(all, size);
+      const std::string in_header = std::string(view_of(must(files::OpenFile::from(file.file)).content.blob))
+                                        .append(view_of(files::sha256(file.data.substr(0, kChunk))));
+      for (const size_t server : {0, 1}) ASSERT_GT(all.racks[server].disk(0).rot(in_header), 0);
+    }
+    ASSERT_TRUE(scrub(all.cluster));
+    rebuild_indexes(all);
+    expect_whole(all);
+  });
+}
+
+TEST(ColdCopies, TheRemainsOfErasedFilesAreNotCalledUnmendable) {
+  with_two_holders([](Racked& all) {
+    all.save_more(60, 50'000);
+    destroy(all.cluster, save(all.cluster.client(), 1000, 20 * kChunk));
+    ASSERT_TRUE(
+        becomes(all.cluster, [&] { return all.racks[0].stored(0) + all.racks[1].stored(0) < 20 * kChunk; }));
+    rebuild_indexes(all);
+    EXPECT_TRUE(scrub(all.cluster));
   });
 }
 

@@ -46,6 +46,7 @@ DiskRack::DiskRack(SimCluster& cluster, std::string server, size_t count)
     return std::make_shared<MountPoint>([this, path]() -> Disk& { return disk(mounted_.at(path)); },
                                         path == refusing_);
   };
+  cluster.disks(server_).mount_of = [this](const std::string& path) { return mounted_[path]; };
 }
 
 Result<void> DiskRack::label(size_t bay) {

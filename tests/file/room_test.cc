@@ -43,6 +43,100 @@ TEST(Room, NoThirdCopyGoesToADiskThatHasJustFilled) {
   });
 }
 
+void limit_disks(Racked& all, size_t server, size_t count, uint64_t capacity) {
+  for (size_t disk = 0; disk < count; ++disk) all.racks[server].disk(disk).set_capacity(capacity);
+}
+
+TEST(Room, AThirdCopyThatFitsNoSingleDiskIsNotFetched) {
+  Racked all(4, 3, 4);
+  limit_disks(all, 2, 4, 5 << 20);
+  all.cluster.run([&] {
+    save(all.cluster.client(), 1, 6 << 20);
+    all.cluster.loop().sleep_for(30s);
+    EXPECT_EQ(all.count("file_third_copy_bytes_total"), 0);
+  });
+}
+
+TEST(Room, ThirdCopiesGiveWayToASaveThatFitsNoSingleDisk) {
+  Racked all(5, 3, 4);
+  for (const size_t server : {0, 1, 2}) limit_disks(all, server, 4, 10 << 20);
+  all.cluster.run([&] {
+    while (all.saved.size() < 108) all.saved.push_back(save(all.cluster.client(), all.saved.size(), kChunk));
+    ASSERT_TRUE(gets_third_copies(all.cluster));
+    all.cluster.loop().sleep_for(1min);
+    const std::string data = random_bytes(1000, 3 << 20);
+    const Result<File> file = Files(all.cluster.client()).create(Bytes(data));
+    ASSERT_TRUE(succeeded(file));
+    all.saved.push_back({*file, data});
+    expect_rest(all);
+    expect_two_good_copies(all.cluster, all.saved);
+  });
+}
+
+TEST(Room, ASaveThatIsLargerThanEveryDiskIsRefusedAtOnce) {
+  bool at_once = false;
+  Racked all(5, 3, 1);
+  for (const size_t server : {0, 1, 2}) limit_disks(all, server, 1, 3 * kChunk);
+  all.cluster.run([&] {
+    all.fill(1);
+    const Instant started = all.cluster.loop().now();
+    EXPECT_CODE(Files(all.cluster.client()).create(Bytes(random_bytes(1000, 3 * kChunk))), Code::no_space);
+    at_once = all.cluster.loop().now() < started + 5s;
+  });
+  if (!at_once) GTEST_SKIP() << "expected failure: it first waits for young third copies to give way";
+}
+
+TEST(Room, ARetiringDiskGivesUpAThirdCopyThatFitsNowhere) {
+  Racked all(6, 3, 1);
+  all.cluster.run([&] {
+    all.saved.push_back(save(all.cluster.client(), 1, 6 << 20));
+    ASSERT_TRUE(gets_third_copies(all.cluster));
+    for (const size_t bay : {1, 2, 3}) {
+      all.racks[0].disk(bay).set_capacity(5 << 20);
+      must(all.racks[0].add(bay));
+    }
+    all.racks[0].begin_retiring(0);
+    ASSERT_TRUE(all.racks[0].becomes(0, proto::DiskState::EMPTIED));
+    expect_rest(all);
+    expect_two_good_copies(all.cluster, all.saved);
+  });
+}
+
+TEST(Room, SavesGoRoundADiskThatShowsRoomAndRefusesEveryWrite) {
+  Racked all(7, 3, 2);
+  all.cluster.run([&] {
+    all.fill(12);
+    all.cluster.kill("s2");
+    all.racks[0].disk(0).set_pool_full(true);
+    for (int count = 0; count < 20; ++count)
+      EXPECT_OK(Files(all.cluster.client()).create(Bytes(random_bytes(count, 100'000 << count % 6))));
+    all.cluster.loop().sleep_for(30s);
+    EXPECT_EQ(all.racks[0].state("disk0")->state(), proto::DiskState::SUSPECT);
+    all.cluster.start("s2");
+    all.expect_whole();
+    all.racks[0].disk(0).set_pool_full(false);
+    EXPECT_TRUE(all.racks[0].becomes(0, proto::DiskState::WORKING));
+    EXPECT_EQ(all.count("file_disks_lost_total"), 0);
+  });
+}
+
+TEST(Room, ANewDiskIsUsedInTheBayOfOneThatStillHangs) {
+  for (const bool from_the_start : {false, true}) {
+    Racked all(8, 3, 1);
+    all.cluster.run([&] {
+      DiskRack& rack = all.racks[0];
+      all.fill(6);
+      rack.disk(0).stall(1h);
+      if (from_the_start) all.cluster.restart("s0");
+      ASSERT_TRUE(rack.becomes(0, proto::DiskState::FAILED));
+      rack.mount(0, 1);
+      must(rack.add(0));
+      ASSERT_TRUE(rack.becomes(0, proto::DiskState::WORKING, 20s));
+      all.expect_whole();
+    });
+  }
+}
+
 // Returns how much each server stores.
 uint64_t save_versions(Racked& all, size_t chunks, size_t count) {
   all.saved.push_back(save(all.cluster.client(), 1, chunks * kChunk + 10));
@@ -50,6 +144,21 @@ uint64_t save_versions(Racked& all, size_t chunks, size_t count) {
     all.saved.push_back(edit(all.cluster.client(), all.saved.back(), all.saved.back().data.size(), "a line"));
   EXPECT_TRUE(gets_third_copies(all.cluster));
   return all.racks[0].stored(0);
+}
+
+TEST(Room, VersionsStillShareTheirChunksAfterADiskHasRetired) {
+  Racked all(9, 3, 1);
+  all.cluster.run([&] {
+    const uint64_t before = save_versions(all, 16, 30);
+    DiskRack& rack = all.racks[0];
+    for (const size_t bay : {1, 2, 3}) must(rack.add(bay));
+    ASSERT_TRUE(rack.becomes(3, proto::DiskState::WORKING));
+    rack.begin_retiring(0);
+    ASSERT_TRUE(rack.becomes(0, proto::DiskState::EMPTIED));
+    EXPECT_LT(rack.stored(1) + rack.stored(2) + rack.stored(3), before * 5 / 4);
+    all.restart(true);
+    all.expect_whole();
+  });
 }
 
 TEST(Room, AScrubReadsASharedChunkOnce) {

@@ -86,8 +86,8 @@ void complain_of_every_chunk(SimCluster& cluster, const std::string& holder, con
   const files::OpenFile file = must(files::OpenFile::from(saved.file));
   proto::ReadRequest request;
   request.set_complaint(true);
-  for (uint32_t child = 0; child < file.shape().count(0); ++child)
-    (*request.add_chunks() = file.request_for(file.content.root)).set_child(child);
+  for (size_t offset = 0; offset < saved.data.size(); offset += kChunk)
+    *request.add_chunks() = file.request_for(files::sha256(saved.data.substr(offset, kChunk)));
   const Port port = must(Port::from_wire(cluster.config(holder).server_record().port()));
   must(proto::StorageStub(cluster.client().session.kernel())
            .read({port}, request, {cluster.client().deadline()}));

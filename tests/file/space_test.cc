@@ -95,6 +95,56 @@ TEST(Space, ALargeDraftOutlivesALongPauseUnlessItsSpaceIsNeeded) {
   }
 }
 
+// The writer does `before`, is paused for eight minutes, and then saves the draft.
+void check_that_draft_outlives_a_pause(
+    const std::function<void(SimCluster&, Draft&, std::string_view data)>& before) {
+  SimCluster cluster(2, {.servers = 5});
+  cluster.run([&] {
+    const std::string data = random_bytes(1, 90 * kChunk);
+    std::optional<Result<File>> saved;
+    bool is_ready = false;
+    sim::Machine& desk = cluster.machine("w0");
+    desk.start([&] {
+      Fresh writer(cluster, desk.loop(), {.file_cache_bytes = 1 << 20});
+      const auto draft = writer.files().draft();
+      before(cluster, *draft, data);
+      is_ready = true;
+      desk.loop().sleep_for(1min);
+      const Result<Upload> upload = draft->upload();
+      saved = upload ? writer.files().commit(*upload) : fail(upload.error());
+    });
+    ASSERT_TRUE(cluster.eventually([&] { return is_ready; }));
+    desk.pause();
+    cluster.loop().sleep_for(8min);
+    desk.resume();
+    ASSERT_TRUE(cluster.eventually([&] { return saved.has_value(); }));
+    ASSERT_TRUE(succeeded(*saved));
+    EXPECT_TRUE(has_two_good_copies(cluster, {**saved, data}));
+  });
+}
+
+TEST(Space, ALargeDraftOutlivesAPauseBetweenItsSealAndItsCommit) {
+  check_that_draft_outlives_a_pause([](SimCluster&, Draft& draft, std::string_view data) {
+    must(draft.write(0, data));
+    must(draft.upload());
+  });
+}
+
+TEST(Space, ALargeDraftOutlivesAPauseThoughOtherServersHaveALittleOfIt) {
+  check_that_draft_outlives_a_pause([](SimCluster& cluster, Draft& draft, std::string_view data) {
+    sim::Machine& desk = cluster.machine("w0");
+    must(draft.write(0, data.substr(0, 70 * kChunk)));
+    desk.loop().sleep_for(1s);
+    for (const std::string& name : cluster.names(Role::server)) {
+      if (std::cmp_greater(cluster.machine(name).loop().counter("file_bytes_received_total"), 40 * kChunk))
+        cluster.world().cut_link(desk, cluster.machine(name));
+    }
+    must(draft.write(70 * kChunk, data.substr(70 * kChunk)));
+    desk.loop().sleep_for(5s);
+    cluster.world().heal();
+  });
+}
+
 TEST(Space, ALargeUploadGoesSoonAfterItsWriterHasDied) {
   bool went = false;
   SimCluster cluster(2);

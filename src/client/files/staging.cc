@@ -157,6 +157,7 @@ Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks,
   if (relay_to != nullptr) request.set_relay_to(relay_to->holder.server);
   for (const Chunk& chunk : chunks) request.add_sizes(chunk.bytes.size());
   request.set_in_long_stream(is_long_stream());
+  request.set_is_large(is_large());
   // A short upload would end before a courier had opened its channel.
   const size_t expected = puts_ > kChunksBeforeCouriers ? puts_ * kChunkSize : 0;
   Kernel& kernel = client_.session.file_cache().couriers.kernel_for(copy.lane, bulk.size(), expected);
@@ -234,16 +235,12 @@ Result<void> Staging::put(const Chunk& chunk) {
   });
 }
 
-// A server that retired while this writer was silent may have passed the chunk to any other.
+// While this writer was silent, a holder may have passed the chunk to any other server.
 std::vector<Candidate> Staging::sources_of(const Hash& hash) const {
-  const bool may_have_moved = std::ranges::any_of(copies_, [&](const Copy& copy) {
-    return copy.state == proto::ServerRecord::GONE && copy.chunks.contains(hash);
-  });
   std::vector<Candidate> sources;
   for (const bool listed : {true, false}) {
     for (const Copy& copy : copies_) {
-      if (copy.state != proto::ServerRecord::GONE && copy.chunks.contains(hash) == listed &&
-          (listed || may_have_moved))
+      if (copy.state != proto::ServerRecord::GONE && copy.chunks.contains(hash) == listed)
         sources.push_back(copy.holder);
     }
   }
@@ -470,10 +467,12 @@ Result<void> Staging::check_after_restart(Copy& copy) {
 // No catalogue lists an unfinished upload, so only its writer can make its copies again.
 void Staging::keep_two_copies() {
   std::vector<uint64_t> told;
+  bool told_large = false;
   Threads telling(client_.session.loop());
   while (true) {
     // The holders count the upload as short of copies while one of them may have lost its own.
-    if (std::vector<uint64_t> holders = relied_on(); holders != told) {
+    if (std::vector<uint64_t> holders = relied_on(); holders != told || told_large != is_large()) {
+      told_large = is_large();
       told = std::move(holders);
       telling.cancel();
       send_keeps(telling, false);
@@ -507,6 +506,7 @@ std::vector<uint64_t> Staging::relied_on() const {
 // Only those that are sent at the regular pace are `counted`, as a measure of a server's silence.
 void Staging::send_keeps(Threads& calls, bool counted) {
   proto::UploadChunk request = request_for();
+  request.set_is_large(is_large());
   for (const uint64_t number : relied_on()) request.add_holders(number);
   for (Copy& copy : copies_) {
     if (copy.chunks.empty()) continue;

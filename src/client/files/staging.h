@@ -34,6 +34,9 @@ inline constexpr uint64_t kChunksBeforeALongStream = 128;
 inline constexpr std::string_view kMakingRoom =
     "the disks are full, and third copies are giving way; try again soon";
 
+// A writer cannot send an upload again that is larger than the smallest cache.
+inline constexpr size_t kChunksInALargeUpload = 64;
+
 // Whether a commit failed because its upload had been lost or had expired, with time left to upload it again.
 inline bool was_upload_lost(const Error& error, Instant now, Instant deadline) {
   return (error.code == Code::corrupt || error.code == Code::timeout) && now < deadline;
@@ -69,6 +72,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   // this object.
   Result<Upload> seal_renewably(uint64_t size, std::vector<Hash> stored, std::vector<Chunk> rest);
   // Whether so much has been put that the rest is best handled in batches, and kept out of caches.
+  bool is_large() const { return puts_ >= kChunksInALargeUpload; }
   bool is_long_stream() const { return puts_ > kChunksBeforeALongStream; }
   // Once sealing has begun, an upload takes no more chunks.
   bool sealed() const { return sealed_; }

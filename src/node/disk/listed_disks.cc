@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include "client/connect/disks_file.h"
 #include "platform/linux/descriptor.h"
@@ -122,6 +123,16 @@ Result<void> add_disks(Loop& loop, const Folder& folder, const NodeConfig& confi
 
 Result<DiskSource> open_listed_disks(Loop& loop, const Folder& folder, const NodeConfig& config) {
   DiskList list = WICK_TRY(read_disk_list(folder, config.name));
+  // Without its list, the server would fetch all its files into its data folder.
+  if (std::error_code error; !is_present(DisksFile::of(folder, config.name)) &&
+                             !std::filesystem::is_empty(folder.data(config.name) / kIndexFolder, error) &&
+                             !error) {
+    return fail(
+        Code::not_found,
+        fmt::format(
+            "{} is missing, but {} has had further disks; put it back, or list them with `wick disk add`",
+            DisksFile::of(folder, config.name).string(), config.name));
+  }
   if (std::error_code error; std::filesystem::is_empty(folder.data(config.name), error)) {
     std::vector<std::string> inner;
     std::ranges::copy_if(list.disks, std::back_inserter(inner), is_inner);
@@ -141,6 +152,11 @@ Result<DiskSource> open_listed_disks(Loop& loop, const Folder& folder, const Nod
   };
   source.open = [&loop, folder, server = config.name](const std::string& path) {
     return open_for_server(loop, folder, server, path);
+  };
+  source.mount_of = [&loop, data = folder.data(config.name)](const std::string& path) {
+    struct statx found{};
+    loop.offload([&] { ::statx(AT_FDCWD, (data / path).c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found); });
+    return found.stx_ino ^ (makedev(found.stx_dev_major, found.stx_dev_minor) << 32);
   };
   return source;
 }

@@ -86,10 +86,13 @@ class LinuxDisk final : public Disk {
   Result<DiskSpace> space(std::string_view folder) override {
     return offloaded(loop_, [&]() -> Result<DiskSpace> {
       std::error_code error;
-      fs::space_info space = fs::space(root_ / folder, error);
-      if (error.value() == ENOENT) space = fs::space(root_, error);
+      fs::path path = root_ / folder;
+      fs::space_info space = fs::space(path, error);
+      if (error.value() == ENOENT) space = fs::space(path = root_, error);
       if (error) return failure("measure", root_ / folder, error.value());
-      return DiskSpace{space.capacity - space.free + space.available, space.available};
+      struct stat status{};
+      if (stat(path.c_str(), &status) != 0) return failure("measure", path);
+      return DiskSpace{space.capacity - space.free + space.available, space.available, status.st_dev};
     });
   }
 

@@ -22,9 +22,6 @@ constexpr size_t kLocalPage = 4096;
 constexpr size_t kMaxListed = 1 << 22;
 constexpr size_t kRehouseWidth = 16;
 
-// This is more than its tree and its records' headers add.
-uint64_t room_for_blob(uint64_t size) { return size + size / 1024 + kSectorSize; }
-
 }  // namespace
 
 Audit::Audit(ServerContext& context, Holdings& holdings, Restorer& restorer, Repairer& repairer)
@@ -75,7 +72,7 @@ void Audit::act_on(Findings findings) {
       owed && has_checked()) {
     for (const ShelfPointer& shelf : shelves_.all()) shelf->store.set_owed(*owed);
   }
-  refill.give_away(findings.homeless);
+  refill.give_away(findings.homeless, /*may_drop=*/true);
   std::ignore =
       parallel_for(loop_, findings.doubled.size(), kRehouseWidth, [&](size_t index) -> Result<void> {
         if (!has_checked()) return fail(Code::busy);
@@ -180,11 +177,12 @@ Result<std::string> Audit::compare_page(const std::string& from, Findings& findi
     if (found.contains(blob) && findings.doubled.size() < kMaxListed) findings.doubled.push_back(blob);
     found.insert(listing.files.extract(blob));
     const auto listed = found.find(blob);
+    repairer_.note_listing(blob, listed != found.end());
     if (listed != found.end() && shelf->retiring && findings.homeless.size() < kMaxListed &&
-        !shelves_.choose(room_for_blob(seal.blob.size), Need::ordinary))
+        shelves_.most_room(Need::ordinary) <= room_for_blob(seal.blob.size))
       findings.homeless.push_back(listed->second);
     if (listed != found.end() || seal.stamp >= listing.horizon || may_be_fresh) {
-      WICK_TRY(holdings_.release_if_idle(*shelf, seal));
+      WICK_TRY(holdings_.release_if_idle(*shelf, seal, listed != found.end()));
     } else {
       WICK_TRY(holdings_.erase(*shelf, seal));
       loop_.yield();

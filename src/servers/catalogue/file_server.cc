@@ -109,6 +109,8 @@ class HostedFiles : public FileServer, private Catalogue {
       }
     }
     count_short_uploads(found);
+    found.count += handover_.short_of_copies();
+    found.relied_on.merge(handover_.relied_on());
     return found;
   }
 

@@ -16,6 +16,17 @@ constexpr int kRestFactor = 10;
 constexpr Duration kCallTime = 5s;
 // The other holders read all that is given up.
 constexpr Duration kDropTime = 1h;
+// Compaction leaves about this share of a disk as waste.
+constexpr uint64_t kSlackShare = 32;
+
+// Nothing unless erasing the blob would make room on one of these shelves.
+Result<std::optional<Seal>> erasable_seal(std::span<const ShelfPointer> shelves, const BlobId& blob) {
+  for (const ShelfPointer& shelf : shelves) {
+    if (shelf->store.in_doubt() || shelf->refuses_writes()) continue;
+    if (auto seal = WICK_TRY(WICK_TRY(shelf->store.access()).index().seal_of(blob))) return seal;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -24,7 +35,24 @@ GivingWay::GivingWay(ServerContext& context, Holdings& holdings, Audit& audit, C
   threads_.spawn([this] { run(); });
 }
 
-Result<bool> GivingWay::is_pressed() { return is_nearly_full(WICK_TRY(shelves_.space())); }
+// Meeting any one of them is enough for a round. The cheapest for a waiting save comes first.
+Result<std::vector<GivingWay::Demand>> GivingWay::demands() {
+  const bool are_nearly_full = is_nearly_full(WICK_TRY(shelves_.space()));
+  std::vector<Demand> found;
+  for (const ShelfPointer& shelf : shelves_.all()) {
+    if (loop_.now() >= shelf->wanted_until) continue;
+    const uint64_t room = shelf->store.room(Need::ordinary);
+    found.push_back(
+        {{shelf},
+         room > shelf->wanted_room ? 0 : shelf->wanted_room - room + shelf->store.capacity() / kSlackShare});
+  }
+  std::ranges::sort(found, {}, &Demand::bytes);
+  if (!found.empty() && found.front().bytes == 0) found.clear();
+  if (are_nearly_full) found.push_back({shelves_.all(), shelves_.excess()});
+  return found;
+}
+
+Result<bool> GivingWay::is_pressed() { return !WICK_TRY(demands()).empty(); }
 
 void GivingWay::run() {
   while (true) {
@@ -49,11 +77,13 @@ Result<bool> GivingWay::round() {
   while (WICK_TRY(is_pressed()) && WICK_TRY(compactor_.compact()) > 0) {
   }
   if (!WICK_TRY(is_pressed())) return true;
-  const uint64_t excess = shelves_.excess();
-  uint64_t bytes = excess;
   bool some_are_fresh = false;
-  for (const GroupId group : groups) some_are_fresh |= WICK_TRY(give_up(group, bytes));
-  has_given_up_ = bytes < excess;
+  for (const Demand& demand : WICK_TRY(demands())) {
+    uint64_t bytes = demand.bytes;
+    for (const GroupId group : groups) some_are_fresh |= WICK_TRY(give_up(group, demand.shelves, bytes));
+    has_given_up_ = bytes < demand.bytes;
+    if (has_given_up_) break;
+  }
   return has_given_up_ || some_are_fresh;
 }
 
@@ -68,7 +98,7 @@ Result<bool> GivingWay::has_surplus(GroupId group) {
 }
 
 // Takes what goes off `bytes`. Returns whether it passed over copies that are too new to be erased.
-Result<bool> GivingWay::give_up(GroupId group, uint64_t& bytes) {
+Result<bool> GivingWay::give_up(GroupId group, std::span<const ShelfPointer> shelves, uint64_t& bytes) {
   bool some_are_fresh = false;
   proto::CopiesRequest request;
   request.set_server(context_.self);
@@ -80,8 +110,7 @@ Result<bool> GivingWay::give_up(GroupId group, uint64_t& bytes) {
     surplus.set_bytes(bytes);
     for (int row = 0; row < std::min(page.blobs_size(), page.files_size()); ++row) {
       const BlobId blob = WICK_TRY(fixed_field<BlobId>(page.blobs(row)));
-      const Result<Seal> seal = holdings_.seal_of(blob);
-      if (!seal && seal.error().code != Code::corrupt) return fail(seal.error());
+      const std::optional<Seal> seal = WICK_TRY(erasable_seal(shelves, blob));
       if (seal && seal->stamp < page.horizon() && seal->released) {
         surplus.add_files(page.files(row));
       } else {

@@ -3,6 +3,7 @@
 #include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/renewal.h"
 #include "servers/common/shared_settings.h"
 
 namespace wick::files {
@@ -30,7 +31,7 @@ double Placement::Target::fill(int64_t more) const {
 }
 
 Placement::Placement(ServerContext& context, UsageSurvey& survey, const proto::HolderTotals& totals)
-    : context_(context), map_(context.session.locator().known()) {
+    : context_(context), refusals_(survey.refusals()), map_(context.session.locator().known()) {
   for (const auto& [server, disk] : survey.usage(*map_)) {
     const proto::ServerRecord* record = find_server(*map_, server);
     if (record != nullptr && !must_leave(server)) targets_[server] = {*record, disk};
@@ -63,7 +64,21 @@ Need Placement::need_without(const Places& places, ServerId from) const {
 
 bool Placement::can_take(const Target& target, const Places& places, uint64_t size, Need need) const {
   return std::ranges::count(places, target.server.id()) == 0 &&
-         target.room(need) > std::min(size, kSparseRoom) && !is_absent(target.server.id());
+         target.room(need) > std::min(room_for_blob(size), kSparseRoom) && !is_absent(target.server.id()) &&
+         !would_refuse(target, size, need);
+}
+
+bool Placement::would_refuse(const Target& target, uint64_t size, Need need) const {
+  return refusals_.would_refuse(target.server.id(), need, size, target.room(need));
+}
+
+Result<proto::CopyMove> Placement::copy_to(const Target& target, uint64_t file,
+                                           const proto::FileRecord& record, Need need,
+                                           std::string_view lender) const {
+  auto made = request_copy(context_, target.server, file, record, need, lender);
+  if (!made && made.error().code == Code::no_space)
+    refusals_.note(target.server.id(), need, record.size(), target.room(need));
+  return made;
 }
 
 Placement::Target* Placement::target_for(const Places& places, ServerId from, uint64_t size) {
@@ -88,7 +103,8 @@ const Placement::Target* Placement::third_for(const Places& pair, uint64_t size,
   std::map<std::tuple<size_t, bool, bool>, std::vector<const Target*>> by_drawbacks;
   for (const auto& [server, target] : targets_) {
     const bool lends = std::ranges::count(lenders, server) > 0;
-    if (can_take(target, pair, lends ? 0 : size, Need::third_copy))
+    if (can_take(target, pair, lends ? 0 : size, Need::third_copy) &&
+        !would_refuse(target, size, Need::third_copy))
       by_drawbacks[{neighbours(server, pair), !lends, target.room(Need::third_copy) <= size}].push_back(
           &target);
   }

@@ -19,6 +19,7 @@ class Placement {
     uint64_t bytes = 0;  // The bytes of this group's files, counting the moves in progress.
 
     double fill(int64_t more = 0) const;
+    // Third copies give way to any other, so for those the sum of the disks' room will do.
     uint64_t room(Need need) const { return need == Need::third_copy ? disk.free_for_thirds() : disk.free(); }
   };
 
@@ -42,12 +43,17 @@ class Placement {
   Target* target_for(const Places& places, ServerId from, uint64_t size);
   // The same for a pair's third copy. `lenders` may have most of the file already.
   const Target* third_for(const Places& pair, uint64_t size, const Places& lenders = {}) const;
+  // Has the target fetch the file, as `request_copy` does, and remembers if it has no room after all.
+  Result<proto::CopyMove> copy_to(const Target& target, uint64_t file, const proto::FileRecord& record,
+                                  Need need, std::string_view lender = {}) const;
 
  private:
   bool must_leave(ServerId server) const;
+  bool would_refuse(const Target& target, uint64_t size, Need need) const;
   bool can_take(const Target& target, const Places& places, uint64_t size, Need need) const;
 
   ServerContext& context_;
+  Refusals& refusals_;
   std::shared_ptr<const proto::ClusterMap> map_;
   std::map<ServerId, Target> targets_;
 };

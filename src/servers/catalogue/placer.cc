@@ -53,7 +53,7 @@ Result<proto::Surplus> Placer::relieve(const proto::Surplus& surplus) {
       [&](const Places& places, uint64_t) {
         return std::ranges::count(places, surplus.server()) > 0 ? surplus.server() : 0;
       },
-      Motive::safety);
+      surplus.may_drop() ? Motive::disk_leaves : Motive::safety);
   proto::Surplus moved;
   moved.mutable_files()->Add(files.begin(), files.end());
   return moved;
@@ -180,11 +180,11 @@ Result<proto::CopyMove> Placer::prepare_move(uint64_t file, const Judge& judge, 
     to->bytes += record.size();
     if (const auto old = placement_->targets().find(from); old != placement_->targets().end())
       old->second.bytes -= std::min(old->second.bytes, record.size());
-    moved = request_copy(context_, to->server, file, record, need);
+    moved = placement_->copy_to(*to, file, record, need);
     if (moved) moved->set_from(from);
   }
   if (!moved && moved.error().code == Code::no_space && need == Need::third_copy &&
-      placement_->is_departing(from)) {
+      (motive == Motive::disk_leaves || placement_->is_departing(from))) {
     return plan_drop(context_, file, record, from);
   }
   return moved;

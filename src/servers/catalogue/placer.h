@@ -24,8 +24,9 @@ class Placer {
   // Which of a file's places to give up; 0 for none.
   using Judge = std::function<ServerId(const Places&, uint64_t size)>;
 
-  // Evening out uses only the room that third copies may, or it would make those give way.
-  enum class Motive : uint8_t { evenness, safety };
+  // Evening out uses only the room that third copies may, or it would make those give way. A copy of three
+  // whose disk is leaving is dropped if it fits nowhere.
+  enum class Motive : uint8_t { evenness, safety, disk_leaves };
 
   Result<proto::HolderTotals> look();
   Result<bool> round();

@@ -22,8 +22,11 @@ std::optional<uint64_t> Refill::fetch_all(std::vector<uint64_t> files) {
   // What would nearly fill the disks that are left is first offered to the other servers.
   const DiskSpace space = shelves_.space().value_or(DiskSpace());
   uint64_t room = space.free - std::min(space.free, space.total / 10);
-  const Choice fits = [&](const proto::FileRecord& record, const Content& /*content*/) {
-    if (record.size() > room) return false;
+  const Choice fits_a_disk = [&](const proto::FileRecord& record, const Content& /*content*/) {
+    return room_for_blob(record.size()) < shelves_.most_room(Need::ordinary);
+  };
+  const Choice fits = [&](const proto::FileRecord& record, const Content& content) {
+    if (record.size() > room || !fits_a_disk(record, content)) return false;
     room -= record.size();
     return true;
   };
@@ -33,7 +36,10 @@ std::optional<uint64_t> Refill::fetch_all(std::vector<uint64_t> files) {
            fits(record, content);
   });
   files = fetch_chosen(files, fits);
-  give_away(files);
+  give_away(files, /*may_drop=*/false);
+  files = fetch_chosen(files, fits_a_disk);
+  // A disk that is out of use may yet come back with its copies.
+  if (!shelves_.has_absentees()) give_away(files, /*may_drop=*/true);
   fetch_chosen(files, [](const proto::FileRecord&, const Content&) { return true; });
   return owed_;
 }
@@ -75,11 +81,12 @@ Result<bool> Refill::fetch(uint64_t file, const Choice& choose) {
 }
 
 // A group is asked no further once it has found no room for any of a batch.
-void Refill::give_away(std::span<const uint64_t> files) {
+void Refill::give_away(std::span<const uint64_t> files, bool may_drop) {
   if (files.empty()) return;
   std::ignore = for_each_name_group(context_, [&](GroupId group) -> Result<void> {
     proto::Surplus surplus;
     surplus.set_server(context_.self);
+    surplus.set_may_drop(may_drop);
     // The start is random, so that files which can go nowhere do not always stand in the way.
     const size_t start = loop_.random_below(files.size());
     for (size_t seen = 1; seen <= files.size() && is_current_(); ++seen) {

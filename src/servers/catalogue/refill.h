@@ -19,8 +19,9 @@ class Refill {
 
   // Returns the size of those that it has failed to fetch and may yet, if it knows that.
   std::optional<uint64_t> fetch_all(std::vector<uint64_t> files);
-  // Has the files' groups move this server's copies elsewhere, as far as there is room.
-  void give_away(std::span<const uint64_t> files);
+  // Has the files' groups move this server's copies elsewhere, as far as there is room. With `may_drop`,
+  // those of the rest go too that are one of three.
+  void give_away(std::span<const uint64_t> files, bool may_drop);
 
  private:
   using Choice = std::function<bool(const proto::FileRecord&, const Content&)>;

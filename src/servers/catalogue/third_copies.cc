@@ -27,7 +27,6 @@ constexpr size_t kMostUncommitted = 1024;
 constexpr Duration kLeastSweepRest = 2s;
 constexpr Duration kLongestSweepRest = 1min;
 constexpr int kSweepRestFactor = 10;
-constexpr size_t kMostRefusals = 4096;
 constexpr size_t kDropWidth = 16;
 
 // The holders of a file that has two, and should have three.
@@ -145,16 +144,8 @@ class ThirdCopies {
     if (!pair) return fail(Code::not_found);
     const Placement::Target* to =
         placement.third_for(*pair, record.size(), lender ? lender->places : Places());
-    const auto refused = too_large_.find(file);
-    if (to == nullptr || (refused != too_large_.end() && to->room(Need::third_copy) <= refused->second))
-      return fail(Code::no_space);
-    auto made = request_copy(context_, to->server, file, record, Need::third_copy,
-                             lender ? view_of(lender->blob) : "");
-    if (!made && made.error().code == Code::no_space && to->room(Need::third_copy) <= record.size()) {
-      if (too_large_.size() == kMostRefusals) too_large_.clear();
-      too_large_[file] = std::min(2 * to->room(Need::third_copy), record.size());
-    }
-    return made;
+    if (to == nullptr) return fail(Code::no_space);
+    return placement.copy_to(*to, file, record, Need::third_copy, lender ? view_of(lender->blob) : "");
   }
 
   void keep_committing() {
@@ -210,8 +201,6 @@ class ThirdCopies {
   // From its start until its commit, each with its server once that has the bytes.
   std::map<uint64_t, std::optional<ServerId>> copying_;
   proto::CopyMoves made_;
-  // Files that were tried in case they were mostly holes, each with the room at which to try again.
-  std::map<uint64_t, uint64_t> too_large_;
   bool is_behind_ = true;  // Some file may have been passed over.
   uint64_t added_ = 0;
   Signal changed_{loop_};

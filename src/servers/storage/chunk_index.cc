@@ -11,6 +11,7 @@ std::string seal_key(const BlobId& blob) { return "b" + std::string(view_of(blob
 std::string chunks_key(const BlobId& blob) { return "c" + std::string(view_of(blob)); }
 std::string chunk_key(const BlobId& blob, const Hash& hash) { return chunks_key(blob).append(view_of(hash)); }
 std::string unchecked_key(const BlobId& blob) { return "d" + std::string(view_of(blob)); }
+std::string upload_key(const BlobId& blob) { return "u" + std::string(view_of(blob)); }
 std::string volume_key(VolumeId volume) { return "v" + big_endian(volume); }
 
 template <typename Array>
@@ -72,7 +73,8 @@ ChunkIndex::ChunkIndex(Loop& loop, Disk& disk, std::unique_ptr<Store> store)
   });
 }
 
-Result<void> ChunkIndex::add(VolumeId volume, uint64_t end, std::span<const Record> records) {
+Result<void> ChunkIndex::add(VolumeId volume, uint64_t end, std::span<const Record> records,
+                             bool rebuilding) {
   std::vector<StoreChange> batch;
   const BlobId* marked = nullptr;
   for (const Record& record : records) {
@@ -85,7 +87,7 @@ Result<void> ChunkIndex::add(VolumeId volume, uint64_t end, std::span<const Reco
     }
     const bool is_whole_file = record.is_root() && record.file_size <= kChunkSize;
     if (!is_whole_file && (marked == nullptr || *marked != record.blob)) {
-      batch.push_back({unchecked_key(record.blob), ""});
+      batch.push_back({unchecked_key(record.blob), rebuilding ? "\1" : ""});
       marked = &record.blob;
     }
   }
@@ -118,6 +120,10 @@ Result<std::map<VolumeId, uint64_t>> ChunkIndex::indexed_ends() {
 
 Result<bool> ChunkIndex::is_unchecked(const BlobId& blob) {
   return WICK_TRY(watch(store_->get(unchecked_key(blob)))).has_value();
+}
+
+Result<bool> ChunkIndex::is_from_rebuild(const BlobId& blob) {
+  return !WICK_TRY(watch(store_->get(unchecked_key(blob)))).value_or("").empty();
 }
 
 Result<bool> ChunkIndex::is_empty() {
@@ -203,6 +209,16 @@ Result<void> ChunkIndex::restore(const Seal& seal) {
 Result<void> ChunkIndex::set_released(Seal seal) {
   seal.released = has_unflushed_release_ = true;
   return watch(store_->write(std::array{line_of(seal)}));
+}
+
+Result<bool> ChunkIndex::is_large_upload(const BlobId& blob) {
+  return WICK_TRY(watch(store_->get(upload_key(blob)))).has_value();
+}
+
+Result<void> ChunkIndex::set_large_upload(const BlobId& blob, bool is) {
+  if (WICK_TRY(is_large_upload(blob)) == is) return {};
+  has_unflushed_release_ = true;
+  return watch(store_->write({{{upload_key(blob), is ? std::optional<std::string>("") : std::nullopt}}}));
 }
 
 Result<void> ChunkIndex::set_checked(const BlobId& blob) {

@@ -4,7 +4,8 @@
 //   b BLOB       a sealed blob: its root's location, root hash, file size (8) and stamp (8); then 1 if
 //                it is released
 //   c BLOB HASH  the location of any other chunk, which other blobs may share
-//   d BLOB       the blob has gained chunks since it was last checked against its tree
+//   d BLOB       the blob has gained chunks since it was last checked against its tree; 1 if only by a
+//   rebuild u BLOB       part or all of a large upload that has been neither released nor seen in a catalogue
 //   v VOLUME     the offset (8) up to which the volume has been indexed
 #pragma once
 
@@ -41,13 +42,15 @@ class ChunkIndex {
   // Whether the store has failed, and must be made again.
   bool damaged() const { return damaged_; }
 
-  Result<void> add(VolumeId volume, uint64_t end, std::span<const Record> records);
+  Result<void> add(VolumeId volume, uint64_t end, std::span<const Record> records, bool rebuilding = false);
   Result<std::optional<Seal>> seal_of(const BlobId& blob);
   // Not for roots.
   Result<std::optional<Location>> location_of(const BlobId& blob, const Hash& hash);
   Result<std::map<VolumeId, uint64_t>> indexed_ends();
   // Every blob that has chunks and no seal is.
   Result<bool> is_unchecked(const BlobId& blob);
+  // Whether it is unchecked, and has gained no chunk since a rebuild found it.
+  Result<bool> is_from_rebuild(const BlobId& blob);
   Result<bool> is_empty();
 
   // Up to `limit`, from the blob `from` on.
@@ -63,6 +66,8 @@ class ChunkIndex {
   // Adds a seal whose root is in the volumes already.
   Result<void> restore(const Seal& seal);
   Result<void> set_released(Seal seal);
+  Result<bool> is_large_upload(const BlobId& blob);
+  Result<void> set_large_upload(const BlobId& blob, bool is);
   Result<void> set_checked(const BlobId& blob);
   Result<void> erase(std::span<const Indexed> entries);
   Result<void> forget_volume(VolumeId volume);
@@ -70,7 +75,7 @@ class ChunkIndex {
     has_unflushed_release_ = false;
     return watch(store_->flush());
   }
-  // The volumes do not say which blobs are released.
+  // The volumes do not say which blobs are released, or are large uploads.
   bool has_unflushed_release() const { return has_unflushed_release_; }
 
  private:

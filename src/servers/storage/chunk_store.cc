@@ -172,15 +172,17 @@ Result<void> ChunkStore::add_replayed(VolumeId volume, uint64_t end, std::span<c
     const std::optional<Seal> seal = WICK_TRY(index_->seal_of(record.blob));
     if (seal) record.stamp = std::max(record.stamp, seal->stamp);
   }
-  return index_->add(volume, end, records);
+  return index_->add(volume, end, records, was_rebuilt_);
 }
 
 Result<DiskSpace> ChunkStore::space() {
   measured_at_ = loop_.now();
   measured_ = WICK_TRY(disk_.space(kVolumeFolder));
   free_ = measured_.free - std::min(measured_.free, reserve_of(measured_.total));
-  return DiskSpace{measured_.total, free_};
+  return last_space();
 }
+
+uint64_t ChunkStore::capacity() const { return measured_.total - reserve_of(measured_.total); }
 
 uint64_t ChunkStore::kept_from_thirds() const {
   return headroom_of(measured_.total) - std::min(headroom_of(measured_.total), reserve_of(measured_.total));

@@ -13,6 +13,9 @@ namespace wick::files {
 // use the reserve.
 enum class Need : uint8_t { third_copy, ordinary, upkeep };
 
+// This is more than its tree and its records' headers add.
+inline uint64_t room_for_blob(uint64_t size) { return size + size / 1024 + kSectorSize; }
+
 inline bool is_nearly_full(const DiskSpace& space) { return space.free < space.total / 20; }
 
 inline std::unexpected<Error> still_reading() {
@@ -80,8 +83,10 @@ class ChunkStore {
   Result<std::shared_ptr<void>> take_room(uint64_t bytes, Need need);
   // These go by the last measurement.
   DiskSpace measured() const { return measured_; }
-  DiskSpace last_space() const { return {measured_.total, free_}; }
+  DiskSpace last_space() const { return {measured_.total, free_, measured_.device}; }
   uint64_t room(Need need) const;
+  // The room that it would have if it were empty.
+  uint64_t capacity() const;
   bool nearly_full() const { return is_nearly_full(last_space()); }
   uint64_t free_for_thirds() const;
   // How much would have to go for the disk to be no fuller than third copies may make it.
@@ -92,6 +97,7 @@ class ChunkStore {
   bool owes_copies() const { return owed_ > 0; }
   // While it is true, a save that does not fit is told to try again.
   void set_making_room(bool making) { making_room_ = making; }
+  bool is_making_room() const { return making_room_; }
 
  private:
   uint64_t kept_from_thirds() const;

@@ -22,7 +22,7 @@ struct Live {
 
 using Moves = std::map<VolumeId, std::deque<Indexed>>;
 
-Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkStore::Access& access) {
+Result<Moves> choose_volumes(Loop& loop, const Shelf& shelf, const ChunkStore::Access& access) {
   const std::map<VolumeId, uint64_t> sizes = access.volumes().sizes();
   std::map<VolumeId, Live> live;
   ChunkSet counted;
@@ -35,7 +35,7 @@ Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkSto
     // A record that begins a write stands for that write's padding, which compaction would only make again.
     if (entry.location.offset % kSectorSize == kRecordHeaderSize) volume.bytes += kSectorSize;
   }));
-  const uint64_t tolerated_share = chunk_store.nearly_full() ? 32 : 4;
+  const uint64_t tolerated_share = shelf.store.nearly_full() || loop.now() < shelf.wanted_until ? 32 : 4;
   Moves moves;
   size_t chunks = 0;
   for (const auto& [volume, size] : sizes) {
@@ -55,7 +55,7 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings, Shelf& shelf) {
   if (!shelf.shared_chunks.recovered()) return fail(Code::unavailable);
   // A blob whose root lies in a gap may need chunks in any volume, although no line lists them.
   if (shelf.store.in_doubt()) return 0;
-  Moves moves = WICK_TRY(choose_volumes(loop, shelf.store, access));
+  Moves moves = WICK_TRY(choose_volumes(loop, shelf, access));
   if (moves.empty()) return 0;
   const auto chosen = moves | std::views::keys;
   const std::shared_ptr<void> withheld = shelf.shared_chunks.withhold({chosen.begin(), chosen.end()});

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "platform/encoding.h"
+#include "servers/storage/disk_witness.h"
 
 namespace wick::files {
 namespace {
@@ -14,7 +15,8 @@ constexpr int kMostWaitsForAFirstLook = 30;
 // Each loss makes the server begin its repair again, so a disk that keeps failing is tried less and less.
 constexpr Duration kLongestRest = 1h;
 constexpr int kRestFactor = 4;
-constexpr std::string_view kIndexFolder = "indexes-1";
+// The second covers the commit of a file that had only just been stored at the first.
+constexpr int kRecordsAfterAChange = 2;
 
 std::string index_file(DiskId id) { return to_hex(big_endian(id)); }
 
@@ -57,6 +59,7 @@ Result<void> DiskBays::follow_list() {
   std::vector<std::string> paths = list.disks;
   std::ranges::copy(list.retiring, std::back_inserter(paths));
   if (paths.size() - std::ranges::count(paths, kOwnFolder) > kMostDisks) return too_many_disks();
+  for (Bay& bay : bays_) bay.listed &= !bay.superseded;
   for (const std::string& path : paths) {
     if (std::ranges::any_of(bays_, [&](const Bay& bay) { return bay.listed && bay.path == path; })) continue;
     const auto bay = bays_.insert(bays_.end(), {.path = path, .first_look = shelves_.expect_more()});
@@ -104,10 +107,22 @@ Result<void> DiskBays::remove_unused_indexes() {
   return {};
 }
 
+// Linux cannot take back a call to a disk that hangs, so the bay is left to it, and the path gets a new one.
+void DiskBays::watch_for_another_disk(Bay& bay) {
+  const uint64_t mount = source_.mount_of(bay.path);
+  do {
+    loop_.sleep_for(kLookEvery);
+  } while (bay.shelf || source_.mount_of(bay.path) == mount);
+  bay.superseded = !bay.shelf;
+}
+
 void DiskBays::attend(Bay& bay) {
   while (bay.listed) {
     const Instant started = loop_.now();
+    Threads watching(loop_);
+    watching.spawn([&] { watch_for_another_disk(bay); });
     const Result<void> used = use_disk(bay);
+    watching.cancel();
     const std::optional<DiskId> id = std::exchange(bay.id, std::nullopt);
     if (used) continue;
     note_trouble(bay, used.error());
@@ -142,6 +157,7 @@ Result<void> DiskBays::use_disk(Bay& bay) {
                                                         : fail(Code::io, "it keeps failing");
   if (const Result<void> tested = plain->self_test(); !tested && tested.error().code != Code::no_space)
     return tested;
+  if (!bay.listed) return {};
   WICK_TRY(claim(id));
   const auto disk =
       std::make_shared<WatchedDisk>(loop_, std::move(plain), [label](Disk& now) -> Result<void> {
@@ -162,6 +178,15 @@ Result<void> DiskBays::use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& d
   bay.first_look.reset();
   count_absentees();
 
+  // Progress is recorded only for a while after the disk's contents have changed, so an idle disk rests.
+  uint64_t stored = 0;
+  int records_due = 0;
+  const auto measure_and_record = [&] {
+    std::ignore = shelf->store.space();
+    if (std::exchange(stored, shelf->store.stored()) != shelf->store.stored())
+      records_due = kRecordsAfterAChange;
+    if (records_due > 0 && record_progress(*disk, source_.progress())) --records_due;
+  };
   Threads measuring(loop_);
   Result<void> health;
   for (uint64_t upsets = 0; bay.listed && health;) {
@@ -171,7 +196,8 @@ Result<void> DiskBays::use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& d
     // The audit waits for a disk that is opening, so one that cannot be opened must go.
     health = disk->examine();
     if (health && !shelf->store.loaded()) health = fail(Code::io, shelf->store.loaded().error().message);
-    if (health && measuring.size() == 0) measuring.spawn([&] { std::ignore = shelf->store.space(); });
+    if (disk->take_refusal()) shelf->note_refusal(kSectorSize);
+    if (health && measuring.size() == 0) measuring.spawn(measure_and_record);
   }
 
   shelves_.remove(std::exchange(bay.shelf, nullptr));
@@ -193,6 +219,7 @@ Result<std::vector<DiskState>> DiskBays::states() {
     DiskState& state = states.emplace_back();
     shelves.push_back(bay.shelf);
     state.set_path(bay.path);
+    state.set_id(bay.id.value_or(0));
     state.set_state(bay.listed ? DiskState::OPENING : DiskState::EMPTIED);
     if (!bay.trouble) continue;
     state.set_state(state_for(*bay.trouble));
@@ -207,10 +234,11 @@ Result<std::vector<DiskState>> DiskBays::states() {
     state.set_total(shelf.store.measured().total);
     state.set_free(shelf.store.measured().free);
     state.set_stored(shelf.store.stored());
+    state.set_device(shelf.store.measured().device);
     if (shelf.retiring) {
       state.set_state(is_empty(shelf) ? DiskState::EMPTIED : DiskState::RETIRING);
     } else if (shelf.store.is_open()) {
-      state.set_state(shelf.is_suspect() ? DiskState::SUSPECT : DiskState::WORKING);
+      state.set_state(shelf.is_suspect() || shelf.refuses_writes() ? DiskState::SUSPECT : DiskState::WORKING);
     }
   }
   return states;

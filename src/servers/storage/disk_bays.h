@@ -26,6 +26,7 @@ class DiskBays {
     std::string path;
     bool listed = true;
     bool retiring = false;
+    bool superseded = false;                     // Its disk hangs, and another has been mounted in its place.
     std::shared_ptr<void> first_look = nullptr;  // Until that has ended, or has taken too long.
     int waits_for_first_look = 0;
     std::optional<DiskId> id = std::nullopt;  // For as long as that index is in use.
@@ -42,6 +43,7 @@ class DiskBays {
   void count_absentees();
   Result<void> remove_unused_indexes();
   void attend(Bay& bay);
+  void watch_for_another_disk(Bay& bay);
   Result<void> use_disk(Bay& bay);
   Result<void> use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& disk, std::string index_name);
 

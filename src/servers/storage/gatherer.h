@@ -19,6 +19,10 @@ struct Part {
 };
 using Parts = std::list<Part>;
 
+inline std::unexpected<Error> fits_no_disk() {
+  return fail(Code::no_space, "no single disk of a server has room for the file");
+}
+
 class Gatherer {
  public:
   Gatherer(Loop& loop, Shelves& shelves) : loop_(loop), shelves_(shelves) {}
@@ -32,13 +36,20 @@ class Gatherer {
   Result<ShelfPointer> gather(const BlobId& blob, Parts& parts, uint64_t more, Need need);
 
  private:
+  // A shelf, and how much would have to be written to it.
+  using Costs = std::vector<std::pair<ShelfPointer, uint64_t>>;
+
   Result<void> list_lines(const BlobId& blob, Parts& parts);
-  Result<ShelfPointer> choose_home(const Parts& parts, uint64_t more, Need need);
+  Costs costs_of(const Parts& parts, uint64_t more);
+  bool ask_for_room(const BlobId& blob, const Costs& costs, uint64_t size);
+  Result<ShelfPointer> choose_home(const BlobId& blob, const Parts& parts, uint64_t more, Need need);
+  void visit_moving(const Parts& parts, const Shelf& home, const std::function<void(const Indexed&)>& visit);
   Result<void> copy(const Indexed& line, Shelf& from, Shelf& to, Need need);
 
   Loop& loop_;
   Shelves& shelves_;
-  RecentChunks recent_{loop_};
+  RecentChunks recent_{loop_};  // By `key_on`.
+  Semaphore choosing_{loop_, 1};
 };
 
 }  // namespace wick::files

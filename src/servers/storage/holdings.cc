@@ -9,11 +9,12 @@ namespace {
 
 // A writer that has been silent for this long has gone.
 constexpr Duration kUploadIdleTime = 5min;
-// A writer may only be asleep, though. It cannot send an upload again that is larger than the smallest cache.
+// A writer may only be asleep, though.
 constexpr Duration kLargeUploadIdleTime = 72h;
-constexpr size_t kChunksInALargeUpload = 64;
 // A leader commits a third copy at once. It cannot give way to saves until its receipt has expired.
 constexpr Duration kThirdReceiptLife = 5s;
+// This ends well before a silent writer's holders are no longer counted, so an upload is always in one count.
+constexpr Duration kTendedFor = kSealedIdleTime - 10s;
 constexpr size_t kMaxUploads = 1 << 20;
 constexpr Duration kAwaitCheckPeriod = 5ms;
 constexpr size_t kTidyPage = 256;
@@ -122,6 +123,11 @@ Result<bool> Holdings::is_sealed(const BlobId& blob) {
 
 Result<bool> Holdings::has_part_of(const BlobId& blob) { return !WICK_TRY(gatherer_.parts_of(blob)).empty(); }
 
+bool Holdings::is_tended(const BlobId& blob) const {
+  const auto found = writers_.find(blob);
+  return found != writers_.end() && loop_.now() < found->second.told_at + kTendedFor;
+}
+
 // A writer may have spoken just before this server started.
 Duration Holdings::idle_time(const BlobId& blob) const {
   const auto found = writers_.find(blob);
@@ -135,13 +141,31 @@ Result<void> Holdings::keep(const BlobId& blob) {
   Writer& writer = writers_[blob];
   writer.heard = loop_.now();
   writer.sealed = false;
+  awaited_until_.erase(blob);
   return {};
 }
 
 Result<void> Holdings::keep(const BlobId& blob, Holders holders) {
   WICK_TRY(keep(blob));
   writers_[blob].holders = std::move(holders);
+  writers_[blob].told_at = loop_.now();
   return {};
+}
+
+Result<void> Holdings::note_large(const BlobId& blob) {
+  for (const Part& part : WICK_TRY(gatherer_.parts_of(blob)))
+    WICK_TRY(part.access.index().set_large_upload(blob, true));
+  return {};
+}
+
+// A writer of 0.3.0 does not say so, and a rebuilt index has forgotten it.
+Result<bool> Holdings::is_large(const BlobId& blob) {
+  size_t chunks = 0;
+  for (const Part& part : WICK_TRY(gatherer_.parts_of(blob))) {
+    if (WICK_TRY(part.access.index().is_large_upload(blob))) return true;
+    if (!part.seal) chunks += WICK_TRY(part.access.index().first_chunks(blob, kChunksInALargeUpload)).size();
+  }
+  return chunks >= kChunksInALargeUpload;
 }
 
 Result<void> Holdings::release(const BlobId& blob) {
@@ -150,6 +174,7 @@ Result<void> Holdings::release(const BlobId& blob) {
   writers_.erase(blob);
   awaited_until_.erase(blob);
   for (const Part& part : parts) {
+    WICK_TRY(part.access.index().set_large_upload(blob, false));
     if (!part.seal) {
       WICK_TRY(erase_chunks(*part.shelf, blob, {}, std::nullopt));
     } else if (!part.seal->released) {
@@ -163,8 +188,10 @@ bool Holdings::writer_has_gone(const Seal& seal) const {
   return (seal.released && !writers_.contains(seal.blob.id)) || idle_time(seal.blob.id) >= kSealedIdleTime;
 }
 
-Result<void> Holdings::release_if_idle(Shelf& shelf, const Seal& seal) {
-  if (seal.released || !writer_has_gone(seal)) return {};
+Result<void> Holdings::release_if_idle(Shelf& shelf, const Seal& seal, bool listed) {
+  if (seal.released) return {};
+  if (listed) WICK_TRY(WICK_TRY(shelf.store.access()).index().set_large_upload(seal.blob.id, false));
+  if (!writer_has_gone(seal) || (!listed && WICK_TRY(awaits_sleeper(seal.blob.id)))) return {};
   loop_.yield();
   const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   const Locked locked = lock(seal.blob.id);
@@ -221,10 +248,18 @@ Result<ShelfPointer> Holdings::shelf_for_chunks(const BlobId& blob, uint64_t byt
   return chosen;
 }
 
+// One disk's refusal does not mean that the server is full.
+Result<void> Holdings::append(Shelf& shelf, std::vector<Record> records, Lane lane, Need need) {
+  Result<void> appended = shelf.append(std::move(records), lane, need);
+  if (!appended && shelf.refuses_writes() && shelves_.most_room(need) > 0)
+    appended.error().code = Code::unavailable;
+  return appended;
+}
+
 Result<void> Holdings::put(const BlobId& blob, std::span<const Chunk> chunks, Need need, Lane lane) {
   WICK_TRY(keep(blob));
   const ShelfPointer shelf = WICK_TRY(shelf_for_chunks(blob, room_for(chunks), need));
-  WICK_TRY(shelf->append(records_of(blob, chunks), lane, need));
+  WICK_TRY(append(*shelf, records_of(blob, chunks), lane, need));
   chunks_put_.notify_all();
   return {};
 }
@@ -297,7 +332,7 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   note_stamp(stamp);
   // On a further disk, the root joins its chunks.
   if (home->disk && lane == Lane::quick && size > kChunkSize) lane = Lane::bulk;
-  WICK_TRY(home->append(std::move(records), lane, need));
+  WICK_TRY(append(*home, std::move(records), lane, need));
   if (home->latecomers && !parts.empty() && size > kChunkSize) home->latecomers->push_back(summary);
   if (const auto writer = writers_.find(blob); writer != writers_.end()) {
     writer->second.sealed = true;
@@ -311,13 +346,17 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
 }
 
 // Only the lines that were gathered go, since others may have come meanwhile.
-Result<void> Holdings::erase_gathered(const BlobId& blob, Parts& parts, const Shelf& home) {
+Result<void> Holdings::erase_gathered(const BlobId& blob, Parts& parts, Shelf& home) {
   for (Part& part : parts) {
     if (part.shelf.get() == &home) {
       if (part.seal) part.shelf->erased_bytes += part.seal->root.size;
       continue;
     }
     ++trail_of(blob).moves;
+    if (WICK_TRY(part.access.index().is_large_upload(blob))) {
+      WICK_TRY(WICK_TRY(home.store.access()).index().set_large_upload(blob, true));
+      WICK_TRY(part.access.index().set_large_upload(blob, false));
+    }
     if (part.seal) part.lines.push_back({blob, part.seal->blob.root, part.seal->root, true});
     WICK_TRY(erase_lines(*part.shelf, std::move(part.lines)));
   }
@@ -405,7 +444,7 @@ Result<void> Holdings::erase_chunks(Shelf& shelf, const BlobId& blob, const Hash
   if (!is_one_chunk) {
     // The blob is marked as checked first, so that a chunk which arrives meanwhile marks it as unchecked
     // again.
-    if (!except.empty()) WICK_TRY(index.set_checked(blob));
+    WICK_TRY(except.empty() ? index.set_large_upload(blob, false) : index.set_checked(blob));
     WICK_TRY(index.visit_chunks(loop_, blob, [&](const Indexed& entry) {
       if (!std::ranges::binary_search(except, entry.hash)) unwanted.push_back(entry);
     }));
@@ -420,29 +459,26 @@ Result<void> Holdings::erase(Shelf& shelf, const Seal& seal) {
   const Locked locked = lock(seal.blob.id);
   const std::optional<Seal> now = WICK_TRY(access.index().seal_of(seal.blob.id));
   if (!now || now->stamp != seal.stamp || !writer_has_gone(*now)) return {};
+  if (!now->released && WICK_TRY(awaits_sleeper(seal.blob.id))) return {};
   ++loop_.counter("file_blobs_erased_total");
   return erase_chunks(shelf, seal.blob.id, {}, now);
 }
 
-// For an unsealed blob. A silent writer is waited for only with space that nobody else needs yet.
+// A silent writer is waited for only with space that nobody else needs yet.
+Result<bool> Holdings::awaits_sleeper(const BlobId& blob) {
+  if (!shelves_.is_settled()) return true;
+  if (WICK_TRY(is_large(blob))) {
+    const Instant until = awaited_until_.try_emplace(blob, loop_.now() + kLargeUploadIdleTime).first->second;
+    const DiskSpace space = WICK_TRY(shelves_.space());
+    if (loop_.now() < until && space.free >= space.total / 10) return true;
+  }
+  return false;
+}
+
+// For an unsealed blob.
 Result<bool> Holdings::awaits_writer(const BlobId& blob) {
-  if (idle_time(blob) < kUploadIdleTime) {
-    awaited_until_.erase(blob);
-    return true;
-  }
-  if (!awaited_until_.contains(blob)) {
-    if (!shelves_.is_settled()) return true;
-    size_t chunks = 0;
-    for (const Part& part : WICK_TRY(gatherer_.parts_of(blob)))
-      WICK_TRY(part.access.index().visit_chunks(loop_, blob, [&](const Indexed& /*entry*/) { ++chunks; }));
-    if (chunks >= kChunksInALargeUpload) awaited_until_[blob] = loop_.now() + kLargeUploadIdleTime;
-  }
-  const DiskSpace space = WICK_TRY(shelves_.space());
-  const auto awaited = awaited_until_.find(blob);
-  if (awaited != awaited_until_.end() && loop_.now() < awaited->second && space.free > space.total / 10)
-    return true;
-  awaited_until_.erase(blob);
-  return idle_time(blob) < kUploadIdleTime;
+  return idle_time(blob) < kUploadIdleTime || WICK_TRY(awaits_sleeper(blob)) ||
+         idle_time(blob) < kUploadIdleTime;
 }
 
 Result<void> Holdings::tidy_one(Shelf& shelf, const BlobId& blob) {
@@ -482,6 +518,8 @@ Result<std::vector<BlobId>> Holdings::tidy(Shelf& shelf) {
     after = view_of(page.back());
   }
   sweep_writers([](const Writer&) {});
+  std::erase_if(awaited_until_,
+                [&](const auto& upload) { return loop_.now() > upload.second + kLargeUploadIdleTime; });
   return incomplete;
 }
 

@@ -69,11 +69,17 @@ class Holdings {
   // The servers on which the writer relies, each with the start of it that the writer knows of.
   using Holders = std::vector<std::pair<ServerId, uint64_t>>;
   Result<void> keep(const BlobId& blob, Holders holders);
+  // What is here of the blob belongs to a large upload. While there is room it outlasts a long silence of its
+  // writer, sealed or not, until it is released or a group lists it.
+  Result<void> note_large(const BlobId& blob);
+  Result<bool> is_large(const BlobId& blob);
   Result<void> release(const BlobId& blob);
+  // Whether a writer has lately said on which servers it relies, and so sees to the upload's copies itself.
+  bool is_tended(const BlobId& blob) const;
   // Since its writer was last heard from.
   Duration idle_time(const BlobId& blob) const;
   // Records that a silent writer has gone, so that the next start need not wait for it again.
-  Result<void> release_if_idle(Shelf& shelf, const Seal& seal);
+  Result<void> release_if_idle(Shelf& shelf, const Seal& seal, bool listed);
   // How many uploads have a live writer who has yet to seal or release them. It may block.
   uint64_t open_uploads();
   // Visits the holders that each live writer has named. It may block.
@@ -105,7 +111,8 @@ class Holdings {
     Instant heard;
     bool sealed = false;  // It has been sealed since its writer was last heard from.
     Holders holders;
-    std::weak_ptr<Shelf> shelf;  // Where its last chunk went.
+    Instant told_at = Instant::min();  // When it last named them.
+    std::weak_ptr<Shelf> shelf;        // Where its last chunk went.
   };
   // For the blobs whose ids begin alike.
   struct Trail {
@@ -121,13 +128,15 @@ class Holdings {
   template <typename Look>
   std::invoke_result_t<Look, Shelf&> search(const BlobId& blob, const Look& look);
   Result<ShelfPointer> shelf_for_chunks(const BlobId& blob, uint64_t bytes, Need need);
-  Result<void> erase_gathered(const BlobId& blob, Parts& parts, const Shelf& home);
+  Result<void> append(Shelf& shelf, std::vector<Record> records, Lane lane, Need need);
+  Result<void> erase_gathered(const BlobId& blob, Parts& parts, Shelf& home);
   void sweep_writers(const std::function<void(const Writer&)>& visit);
   Result<void> check_tree(Shelf& shelf, const BlobSummary& blob, const Bytes& root,
                           std::span<const Chunk> arriving, Hashes* below = nullptr);
   Result<void> erase_lines(Shelf& shelf, std::deque<Indexed> lines);
   Result<void> erase_chunks(Shelf& shelf, const BlobId& blob, const Hashes& except,
                             const std::optional<Seal>& seal);
+  Result<bool> awaits_sleeper(const BlobId& blob);
   Result<bool> awaits_writer(const BlobId& blob);
   Result<void> tidy_one(Shelf& shelf, const BlobId& blob);
 

@@ -25,9 +25,9 @@ std::optional<BlobId> RecentChunks::blob_with(const Hash& hash) const {
 }
 
 // Hashes are random, so dropping a neighbour is as good as dropping one at random.
-void RecentChunks::note(const Chunk& chunk, const BlobId& blob) {
-  if (chunk.bytes.size() != kChunkSize) return;
-  const auto next = std::next(blobs_.insert_or_assign(chunk.hash, blob).first);
+void RecentChunks::note(const Hash& hash, size_t size, const BlobId& blob) {
+  if (size != kChunkSize) return;
+  const auto next = std::next(blobs_.insert_or_assign(hash, blob).first);
   if (blobs_.size() > kMostRemembered) blobs_.erase(next == blobs_.end() ? blobs_.begin() : next);
 }
 

@@ -17,7 +17,7 @@ class RecentChunks {
   // Blocks until nobody else is copying any of these chunks, and keeps others waiting while the result lives.
   std::shared_ptr<void> take_turn(std::vector<Hash> hashes);
   std::optional<BlobId> blob_with(const Hash& hash) const;
-  void note(const Chunk& chunk, const BlobId& blob);
+  void note(const Hash& hash, size_t size, const BlobId& blob);
   void forget(const Hash& hash) { blobs_.erase(hash); }
 
  private:

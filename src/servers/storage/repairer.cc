@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kChunksChecked = 8;
 constexpr size_t kMaxDamaged = 1 << 16;
 constexpr size_t kMendWidth = 16;
+// One failure may be a moment's. A blob that no audit has looked at counts after two minutes of them.
+constexpr int kFailuresOfAFile = 2;
+constexpr int kFailuresOfAnyBlob = 24;
 constexpr Duration kRetryAfter = 5s;
 constexpr Duration kTidyEvery = 5s;
 constexpr Duration kRecoveryCheckEvery = 10ms;
@@ -63,24 +66,39 @@ Result<void> Repairer::check(const BlobSummary& blob) {
 }
 
 void Repairer::report(const BlobId& blob) {
-  if (const auto mending = being_mended_.find(blob); mending != being_mended_.end()) mending->second = true;
-  if (damaged_.size() < kMaxDamaged && damaged_.emplace(blob, Mending::untried).second)
-    reported_.notify_one();
+  if (damaged_.size() == kMaxDamaged && !damaged_.contains(blob)) {
+    has_dropped_reports_ = true;
+    return;
+  }
+  damaged_[blob].reported_again = true;
+  reported_.notify_one();
+}
+
+void Repairer::note_listing(const BlobId& blob, bool listed) {
+  const auto found = damaged_.find(blob);
+  if (found != damaged_.end() && found->second.failures > 0) found->second.listed = listed;
 }
 
 size_t Repairer::unmended() const {
-  return damaged_.size() + std::ranges::count_if(holdings_.shelves().all(), [](const ShelfPointer& shelf) {
-           return shelf->shared_chunks.has_untraced_damage();
-         });
+  const auto is_untraced = [](const ShelfPointer& shelf) {
+    return shelf->shared_chunks.has_untraced_damage();
+  };
+  return std::ranges::count_if(damaged_ | std::views::values, &Damage::matters) +
+         std::ranges::count_if(holdings_.shelves().all(), is_untraced) + (has_dropped_reports_ ? 1 : 0);
 }
 
 size_t Repairer::unmendable() const {
-  return damaged_.size() - std::ranges::count(damaged_ | std::views::values, Mending::untried);
+  const size_t count = std::ranges::count_if(damaged_ | std::views::values, [](const Damage& damage) {
+    return damage.failures >= (damage.listed == true ? kFailuresOfAFile : kFailuresOfAnyBlob) &&
+           damage.matters();
+  });
+  // So many leave no room for the reports that were dropped.
+  return count + (has_dropped_reports_ && count > kMaxDamaged / 2 ? 1 : 0);
 }
 
 bool Repairer::is_unmendable(const BlobId& blob) const {
   const auto found = damaged_.find(blob);
-  return found != damaged_.end() && found->second == Mending::no_good_copy;
+  return found != damaged_.end() && found->second.has_no_good_copy;
 }
 
 uint64_t Repairer::request_scrub() {
@@ -90,7 +108,8 @@ uint64_t Repairer::request_scrub() {
 
 bool Repairer::has_scrubbed(uint64_t request) const {
   const auto has = [&](const ShelfPointer& shelf) {
-    return shelf->served_request >= request && shelf->scrubbed_opening == shelf->store.openings();
+    return shelf->served_request >= std::max(request, repeated_request_) &&
+           shelf->scrubbed_opening == shelf->store.openings();
   };
   return holdings_.shelves().is_settled() && std::ranges::all_of(holdings_.shelves().all(), has);
 }
@@ -123,18 +142,19 @@ void Repairer::keep_mending() {
     const std::vector<BlobId> blobs(reported.begin(), reported.end());
     bool all_mended = true;
     std::ignore = parallel_for(loop_, blobs.size(), kMendWidth, [&](size_t index) -> Result<void> {
-      being_mended_[blobs[index]] = false;
-      const Result<void> mended = mend(blobs[index]);
-      const bool reported_again = being_mended_.extract(blobs[index]).mapped();
-      if (mended) {
-        if (!reported_again) damaged_.erase(blobs[index]);
+      Damage& damage = damaged_.at(blobs[index]);
+      damage.reported_again = false;
+      if (const Result<void> mended = mend(blobs[index])) {
+        if (!damage.reported_again) damaged_.erase(blobs[index]);
       } else {
-        damaged_[blobs[index]] =
-            mended.error().code == Code::corrupt ? Mending::no_good_copy : Mending::failed;
+        ++damage.failures;
+        damage.has_no_good_copy = mended.error().code == Code::corrupt;
         all_mended = false;
       }
       return {};
     });
+    if (damaged_.size() <= kMaxDamaged / 2 && std::exchange(has_dropped_reports_, false))
+      repeated_request_ = request_scrub();
     if (!all_mended) loop_.sleep_for(kRetryAfter);
   }
 }
@@ -224,7 +244,7 @@ Result<bool> Repairer::scrub_blob(Shelf& shelf, Pass& pass, const BlobSummary& b
   if (verified) return true;
   if (verified.error().code != Code::corrupt) return fail(verified.error());
   if (!WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(blob.id))) return false;
-  // A report for which there is no room would be forgotten.
+  // A report for which there is no room would cost another pass.
   while (damaged_.size() == kMaxDamaged && unmendable() < kMaxDamaged / 2 && shelf.store.rest(kRetryAfter)) {
   }
   report(blob.id);

@@ -25,15 +25,24 @@ class Repairer {
   // Damage counts as one more blob until all that share it have been found.
   size_t unmended() const;
   bool is_damaged(const BlobId& blob) const { return damaged_.contains(blob); }
-  // How many of those it has failed to mend, for any reason.
+  // How many of those it keeps failing to mend, for any reason.
   size_t unmendable() const;
+  // Says whether any file needs the blob. The other copies of one that none needs may have been erased.
+  void note_listing(const BlobId& blob, bool listed);
   // Whether no server that can be reached has what the blob lacks.
   bool is_unmendable(const BlobId& blob) const;
   // Whether damage, and what a crash or a rebuilt index may have left incomplete, have been looked for.
   bool has_checked() const;
 
  private:
-  enum class Mending : uint8_t { untried, failed, no_good_copy };
+  struct Damage {
+    int failures = 0;
+    bool has_no_good_copy = false;
+    bool reported_again = false;  // Since the last try at mending it began.
+    std::optional<bool> listed;   // Until an audit has said, after a failure.
+
+    bool matters() const { return listed != false || !has_no_good_copy; }
+  };
 
   // A pass reads each chunk once, however many blobs share it.
   struct Pass {
@@ -57,8 +66,9 @@ class Repairer {
   Loop& loop_;
   Holdings& holdings_;
   Restorer& restorer_;
-  std::map<BlobId, Mending> damaged_;
-  std::map<BlobId, bool> being_mended_;  // Each with whether it has been reported again meanwhile.
+  std::map<BlobId, Damage> damaged_;
+  bool has_dropped_reports_ = false;  // For lack of room. A scrub must find them again.
+  uint64_t repeated_request_ = 0;     // The last such scrub.
   uint64_t last_request_ = 0;
   Signal requested_{loop_};
   Signal reported_;

@@ -160,7 +160,7 @@ class Restorer::Restoration {
     }
     const std::vector<Chunk> chunks = WICK_TRY(fetch_or_keep_some(wanted));
     WICK_TRY(keep(chunks));
-    for (const Chunk& chunk : chunks) restorer_.recent_.note(chunk, blob_.id);
+    for (const Chunk& chunk : chunks) restorer_.recent_.note(chunk.hash, chunk.bytes.size(), blob_.id);
     return {};
   }
 

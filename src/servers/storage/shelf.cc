@@ -8,6 +8,8 @@ constexpr size_t kQuickLaneBytes = 64 << 10;
 constexpr uint64_t kLongestGapRead = 1 << 20;
 constexpr uint64_t kLongestRead = 6 << 20;
 constexpr Duration kConfirmedFor = 5s;
+// This spans two tests of a watched disk.
+constexpr Duration kRefusalLasts = 15s;
 
 uint64_t end_of(const Indexed& line) { return line.location.offset + line.location.size; }
 
@@ -62,9 +64,7 @@ Result<Bytes> at_location(Shelf& shelf, const BlobId& blob, const Hash& hash,
   return lacking();
 }
 
-Result<Bytes> verify_at(Shelf& shelf, Volumes& volumes, const Location& location, const Hash& hash,
-                        DiskPriority priority) {
-  Bytes bytes = WICK_TRY(volumes.read(location, priority));
+Result<Bytes> verified(Shelf& shelf, Bytes bytes, const Location& location, const Hash& hash) {
   if (hash_of(shelf.loop, bytes) != hash) return lacking();
   shelf.shared_chunks.note_sound(location);
   return bytes;
@@ -80,7 +80,11 @@ Shelf::Shelf(Loop& loop, std::shared_ptr<WatchedDisk> disk, Disk& own_folder, st
       shared_chunks(loop, store) {}
 
 bool Shelf::takes(uint64_t bytes, Need need) const {
-  return store.is_open() && !retiring && !is_suspect() && store.room(need) > bytes;
+  return store.is_open() && offers_room() && !is_suspect() && store.room(need) > bytes;
+}
+
+void Shelf::note_refusal(uint64_t bytes) {
+  if (store.last_space().free > bytes) refuses_until = loop.now() + kRefusalLasts;
 }
 
 Result<std::optional<Location>> Shelf::locate(const BlobId& blob, const Hash& hash) {
@@ -96,8 +100,10 @@ Result<Bytes> Shelf::read(const BlobId& blob, const Hash& hash, DiskPriority pri
 }
 
 Result<Bytes> Shelf::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
-  return at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) {
-    return verify_at(*this, volumes, location, hash, priority);
+  return at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) -> Result<Bytes> {
+    Bytes bytes = WICK_TRY(priority == DiskPriority::scrub ? volumes.read_record(location, priority)
+                                                           : volumes.read(location, priority));
+    return verified(*this, std::move(bytes), location, hash);
   });
 }
 
@@ -112,7 +118,7 @@ Result<void> Shelf::confirm(const BlobId& blob, const Hash& hash) {
       return Bytes();
     }
     WICK_TRY(volumes.uncache(location));
-    WICK_TRY(verify_at(*this, volumes, location, hash, DiskPriority::repair));
+    WICK_TRY(verified(*this, WICK_TRY(volumes.read_record(location, DiskPriority::repair)), location, hash));
     confirmed.insert(location);
     return Bytes();
   }));
@@ -128,9 +134,14 @@ Result<std::vector<Chunk>> Shelf::read_run(const BlobId& blob, std::span<const H
     const std::span<const Indexed> near = left.first(count_neighbours(left));
     left = left.subspan(near.size());
     Location stretch = near.front().location;
+    stretch.offset -= kRecordHeaderSize;
     stretch.size = static_cast<uint32_t>(end_of(near.back()) - stretch.offset);
     const Result<Bytes> all = access.volumes().read(stretch, priority);
     for (const Indexed& line : near) {
+      if (all && priority == DiskPriority::scrub &&
+          !access.volumes().is_header_of(
+              all->view().substr(line.location.offset - kRecordHeaderSize - stretch.offset), line.location))
+        continue;
       // A bad sector costs only its own chunk.
       const Result<Bytes> bytes = all ? all->slice(line.location.offset - stretch.offset, line.location.size)
                                       : read(blob, line.hash, priority);
@@ -147,8 +158,11 @@ Result<void> Shelf::append(std::vector<Record> records, Lane lane, Need need) {
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += kRecordHeaderSize + record.chunk.bytes.size();
   const std::shared_ptr<void> room = WICK_TRY(store.take_room(bytes, need));
-  return access.volumes().append(std::move(records),
-                                 lane == Lane::quick && bytes > kQuickLaneBytes ? Lane::bulk : lane);
+  Result<void> appended = access.volumes().append(
+      std::move(records), lane == Lane::quick && bytes > kQuickLaneBytes ? Lane::bulk : lane);
+  if (appended) refuses_until = Instant::min();
+  if (!appended && appended.error().code == Code::no_space && store.space()) note_refusal(bytes);
+  return appended;
 }
 
 }  // namespace wick::files

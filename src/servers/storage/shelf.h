@@ -21,11 +21,17 @@ struct Shelf {
         const ClusterKeys& keys, ServerId self);
 
   bool is_suspect() const { return disk && disk->is_suspect(); }
+  // Whether it has lately been full although it shows room, as a thin volume is once its pool has filled.
+  bool refuses_writes() const { return loop.now() < refuses_until; }
+  // Call it when a write has given `no_space`.
+  void note_refusal(uint64_t bytes);
+  bool offers_room() const { return !retiring && !refuses_writes(); }
   // Whether it is a good place for so many more bytes.
   bool takes(uint64_t bytes, Need need) const;
 
   Result<std::optional<Location>> locate(const BlobId& blob, const Hash& hash);
-  // Both are `corrupt` if the index has no such chunk. Only the second checks the bytes.
+  // Both are `corrupt` if the index has no such chunk. Only the second checks the bytes. A scrub, here and in
+  // `read_run`, also checks their header.
   Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority,
                      Extent part = Extent::of_chunk(0));
   Result<Bytes> read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority);
@@ -39,12 +45,18 @@ struct Shelf {
   Result<void> append(std::vector<Record> records, Lane lane, Need need);
 
   Loop& loop;
+  uint64_t number = 0;  // No other shelf of this run has it.
   std::shared_ptr<WatchedDisk> disk;
   ChunkStore store;
   SharedChunks shared_chunks;
   bool retiring = false;
   uint64_t erased_bytes = 0;  // Since the compactor last looked.
   Semaphore compaction{loop, 1};
+  Instant refuses_until = Instant::min();
+  // The room that a waiting save, which fits on no disk, would need on this one.
+  uint64_t wanted_room = 0;
+  BlobId wanted_by{};
+  Instant wanted_until = Instant::min();
 
   // How far the repairer has got in looking for damage.
   std::optional<uint64_t> tidied_opening;

@@ -16,6 +16,7 @@ Duration expected_wait(const Shelf& shelf) {
 }  // namespace
 
 void Shelves::add(ShelfPointer shelf) {
+  shelf->number = ++added_;
   all_.push_back(std::move(shelf));
   changed_.notify_all();
 }
@@ -93,29 +94,56 @@ Result<ShelfPointer> Shelves::choose_any(uint64_t bytes, Need need) {
   if (ShelfPointer chosen = choose(bytes, need)) return chosen;
   std::erase_if(others, [](const ShelfPointer& shelf) { return shelf->retiring; });
   if (others.empty()) return fail(Code::no_space, "all of a server's disks are retiring");
-  return std::ranges::max(others, {}, [&](const ShelfPointer& shelf) { return shelf->store.room(need); });
+  return std::ranges::max(others, {}, [&](const ShelfPointer& shelf) {
+    return std::pair(shelf->offers_room(), shelf->store.room(need));
+  });
+}
+
+std::vector<ShelfPointer> Shelves::one_of_each_device() const {
+  std::vector<ShelfPointer> found;
+  std::set<uint64_t> devices;
+  for (const ShelfPointer& shelf : all_) {
+    const uint64_t device = shelf->store.measured().device;
+    if (shelf->offers_room() && (device == 0 || devices.insert(device).second)) found.push_back(shelf);
+  }
+  return found;
 }
 
 // A watched disk may hang, so it is measured by whoever watches it.
 Result<DiskSpace> Shelves::space() {
   DiskSpace together;
-  for (const ShelfPointer& shelf : all()) {
-    if (shelf->retiring) continue;
+  for (const ShelfPointer& shelf : one_of_each_device()) {
     const DiskSpace space = shelf->disk ? shelf->store.last_space() : WICK_TRY(shelf->store.space());
     together = {together.total + space.total, together.free + space.free};
   }
   return together;
 }
 
-uint64_t Shelves::sum(uint64_t (ChunkStore::*figure)() const) const {
+uint64_t Shelves::most_room(Need need) const {
+  uint64_t most = 0;
+  for (const ShelfPointer& shelf : all_) {
+    if (shelf->offers_room()) most = std::max(most, shelf->store.room(need));
+  }
+  return most;
+}
+
+uint64_t Shelves::largest_capacity() const {
+  uint64_t most = 0;
+  for (const ShelfPointer& shelf : all_) most = std::max(most, shelf->retiring ? 0 : shelf->store.capacity());
+  return most;
+}
+
+uint64_t Shelves::stored() const {
   uint64_t together = 0;
-  for (const ShelfPointer& shelf : all_) together += shelf->retiring ? 0 : (shelf->store.*figure)();
+  for (const ShelfPointer& shelf : all_) together += shelf->retiring ? 0 : shelf->store.stored();
   return together;
 }
 
-uint64_t Shelves::stored() const { return sum(&ChunkStore::stored); }
-uint64_t Shelves::free_for_thirds() const { return sum(&ChunkStore::free_for_thirds); }
-uint64_t Shelves::excess() const { return sum(&ChunkStore::excess); }
+uint64_t Shelves::excess() const {
+  uint64_t together = 0;
+  for (const ShelfPointer& shelf : one_of_each_device()) together += shelf->store.excess();
+  return together;
+}
 
 bool Shelves::owes_copies() const {
   return std::ranges::any_of(all_, [](const ShelfPointer& shelf) { return shelf->store.owes_copies(); });

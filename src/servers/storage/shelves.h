@@ -35,21 +35,27 @@ class Shelves {
   // The same, or else the one that is likeliest to after all.
   Result<ShelfPointer> choose_any(uint64_t bytes, Need need);
 
-  // The rest are as in `ChunkStore`, for all together. A retiring disk has no room.
+  // A file lies whole on one disk, so this is the size of the largest that fits.
+  uint64_t most_room(Need need) const;
+  // The same, were the disks empty.
+  uint64_t largest_capacity() const;
+
+  // The rest are as in `ChunkStore`, for all together. A disk that is retiring or refuses writes has no room,
+  // and those on one file system have theirs only once.
   Result<DiskSpace> space();
   uint64_t stored() const;
-  uint64_t free_for_thirds() const;
   uint64_t excess() const;
   bool owes_copies() const;
   bool stalled() const;
   bool has_queue() const;
 
  private:
-  uint64_t sum(uint64_t (ChunkStore::*figure)() const) const;
+  std::vector<ShelfPointer> one_of_each_device() const;
 
   Loop& loop_;
   std::vector<ShelfPointer> all_;
   size_t expected_ = 0;
+  uint64_t added_ = 0;
   bool has_absentees_ = false;
   uint64_t past_changes_ = 0;  // Those of the shelves that have gone.
   Signal changed_{loop_};

@@ -135,6 +135,7 @@ Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& 
     WICK_TRY(for_writer(
         holdings_.put(blob, chunks, Need::ordinary, request.in_long_stream() ? Lane::stream : Lane::bulk)));
   }
+  if (request.is_large()) WICK_TRY(for_writer(holdings_.note_large(blob)));
   relaying.join();
   return reply;
 }
@@ -191,7 +192,9 @@ Result<proto::Nothing> Storage::keep(Call& /*call*/, const proto::UploadChunk& r
   Holdings::Holders holders;
   for (int index = 0; index + 1 < std::min(request.holders_size(), 2 * kMostHolders); index += 2)
     holders.emplace_back(request.holders(index), request.holders(index + 1));
-  WICK_TRY(holdings_.keep(WICK_TRY(blob_named(request.secret())), std::move(holders)));
+  const BlobId blob = WICK_TRY(blob_named(request.secret()));
+  WICK_TRY(holdings_.keep(blob, std::move(holders)));
+  if (request.is_large()) WICK_TRY(holdings_.note_large(blob));
   return proto::Nothing();
 }
 
@@ -376,7 +379,7 @@ Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*r
   proto::DiskUsage usage;
   usage.set_total(disk.total);
   usage.set_free(disk.free);
-  usage.set_free_for_thirds(holdings_.shelves().free_for_thirds());
+  usage.set_free_for_thirds(holdings_.shelves().most_room(Need::third_copy));
   usage.set_owes_copies(holdings_.shelves().owes_copies());
   usage.set_disks(holdings_.shelves().size());
   usage.set_stored(holdings_.shelves().stored());

@@ -6,6 +6,7 @@
 
 #include "servers/common/context.h"
 #include "servers/storage/records.wick.h"
+#include "servers/storage/refusals.h"
 
 namespace wick::files {
 
@@ -28,6 +29,8 @@ class UsageSurvey {
   // As of the last survey; 0 if the server did not answer. Never blocks.
   uint64_t last_free(ServerId server) const;
 
+  Refusals& refusals() { return refusals_; }
+
   bool saw_unevenness() const;
   // Counts what other servers saw too: the first groups to act must not hide the need from the rest.
   bool is_uneven() const;
@@ -41,6 +44,7 @@ class UsageSurvey {
   Instant welcome_ends_ = Instant::min();
   uint64_t map_version_ = 0;
   Usage usage_;
+  Refusals refusals_{context_.loop()};
 };
 
 }  // namespace wick::files

@@ -306,6 +306,18 @@ Result<Bytes> Volumes::read(const Location& location, DiskPriority priority) {
   return bytes;
 }
 
+Result<Bytes> Volumes::read_record(const Location& location, DiskPriority priority) {
+  const Bytes bytes = WICK_TRY(read({location.volume, location.offset - kRecordHeaderSize,
+                                     static_cast<uint32_t>(location.size + kRecordHeaderSize)},
+                                    priority));
+  if (!is_header_of(bytes.view(), location)) return fail(Code::corrupt, "a record's header is damaged");
+  return bytes.slice(kRecordHeaderSize);
+}
+
+bool Volumes::is_header_of(std::string_view header, const Location& location) const {
+  return parse_header(header, location.volume, location.offset - kRecordHeaderSize).has_value();
+}
+
 bool Volumes::has_queue() const {
   return reads_ >= kReadsInAQueue && loop_.now() < slow_read_ended_ + kQueueMovesWithin;
 }

@@ -102,6 +102,9 @@ class Volumes {
   Duration stalled_for() const;
 
   Result<Bytes> read(const Location& location, DiskPriority priority);
+  // The same, but `corrupt` if the chunk's header is damaged, since no rebuilt index would list it then.
+  Result<Bytes> read_record(const Location& location, DiskPriority priority);
+  bool is_header_of(std::string_view header, const Location& location) const;
   // Whether many reads are waiting, and the disk is getting through them.
   bool has_queue() const;
   // Makes the next reads come from the device, and not from Linux's cache.

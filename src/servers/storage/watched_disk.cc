@@ -93,6 +93,7 @@ void WatchedDisk::test(bool thoroughly) {
   if (result && thoroughly) {
     result = disk_->self_test();
     tested_at_ = loop_.now();
+    has_refused_ |= !result && result.error().code == Code::no_space;
   }
   failed_tests_ = result || result.error().code == Code::no_space ? 0 : failed_tests_ + 1;
   if (failed_tests_ >= (is_gone ? 1 : kFailuresOfADeadDisk)) verdict_ = result;

@@ -28,6 +28,8 @@ class WatchedDisk final : public Disk {
 
   // Whether it has failed its last test, or is long over one.
   bool is_suspect() const;
+  // Whether a test has given `no_space` since this was last asked.
+  bool take_refusal() { return std::exchange(has_refused_, false); }
   // Roughly how long a new request would take.
   Duration expected_wait() const;
 
@@ -63,6 +65,7 @@ class WatchedDisk final : public Disk {
   Instant testing_since_ = kNever;
   int looks_at_this_test_ = 0;
   int failed_tests_ = 0;  // In a row.
+  bool has_refused_ = false;
   Result<void> verdict_;
   Signal tested_{loop_};
   Threads threads_{loop_};

@@ -1,0 +1,46 @@
+"""What a server makes of its list of disks, and of what happens to them behind its back."""
+
+import os
+import shutil
+
+from cluster import ClusterTest, eventually, slow
+from third_copies import await_third_copies
+
+
+class DiskLists(ClusterTest):
+    shape = None
+
+    def begin(self, disks):
+        cluster = self.new_cluster()
+        cluster.run("up", "--processors", 0, "--disks", disks)
+        await_third_copies(cluster)
+        return cluster
+
+    def test_disks_on_one_file_system_have_its_room_once(self):
+        cluster = self.begin(4)
+        total = eventually(lambda: cluster.nodes()["s0"]["disk_total"])
+        self.assertLessEqual(total, shutil.disk_usage(cluster.dir).total)
+
+    def test_a_server_does_not_start_without_its_list(self):
+        cluster = self.begin(1)
+        cluster.run("node", "stop", "s0")
+        listed = cluster.dir / "nodes/s0/disks.toml"
+        away = listed.rename(cluster.scratch / "disks.toml")
+        self.assertIn(b"disks.toml is missing", cluster.run("node", "start", "s0", status=1).stderr)
+        away.rename(listed)
+        cluster.run("node", "start", "s0")
+
+    @slow
+    def test_a_scrub_mends_more_copies_than_its_list_holds(self):
+        cluster = self.begin(1)
+        for folder in range(100):
+            (cluster.scratch / f"tree/{folder}").mkdir(parents=True)
+            for number in range(1000):
+                (cluster.scratch / f"tree/{folder}/{number}").write_bytes(os.urandom(100))
+        cluster.run("put", "-r", cluster.scratch / "tree", "/tree")
+        await_third_copies(cluster, 300)
+        for volume in cluster.data("s0").glob("disk0/volumes/*"):
+            with volume.open("r+b") as file:
+                file.write(bytes(volume.stat().st_size))
+        cluster.run("server", "scrub")
+        self.assertGreaterEqual(cluster.figures()["s0"]["file_blobs_mended_total"], 100_000)
