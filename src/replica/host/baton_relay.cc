@@ -62,7 +62,7 @@ void BatonRelay::leave(const proto::ClusterMap& roster, LogWriter& writer) {
   const auto silence = std::bind_front(&Peers::silence, &host_.peers);
   // An owner that runs fetches its baton itself, which it can do under a receipt.
   const auto needs_keeper = [&](const Baton& baton) {
-    return baton.server() == host_.self || !host_.peers.is_in_touch(baton.server());
+    return baton.groups() != 0 && (baton.server() == host_.self || !host_.peers.is_in_touch(baton.server()));
   };
   for (const Instant end = loop.now() + kPatience; !keepers.empty() && loop.now() < end;) {
     const std::vector<Baton> batons = batons_.to_pass_on();

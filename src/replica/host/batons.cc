@@ -105,7 +105,8 @@ std::vector<Baton> Batons::to_pass_on() const {
   std::vector<Baton> batons;
   for (const auto& [server, baton] : held_) {
     const bool will_be_sought = server != self_ || (baton.mark() == log_mark_ && !log_seeks_ && !next_seeks_);
-    if (baton.groups() != 0 && will_be_sought) batons.push_back(baton);
+    if ((baton.groups() | baton.reserved_groups()) != 0 && !baton.given_back() && will_be_sought)
+      batons.push_back(baton);
   }
   return batons;
 }

@@ -45,8 +45,8 @@ class Batons {
   // Gives no groups unless it is the one that is sought.
   GroupSet take(const Baton& own);
 
-  // Those that a reboot would lose, and that a peer could keep. No further frame may begin or be
-  // acknowledged.
+  // Those that a reboot would lose. A peer could keep any that is not reserved. No further frame may begin or
+  // be acknowledged.
   std::vector<Baton> to_pass_on() const;
   // The reserved form of one of those, under a new receipt.
   Baton make_offer(Baton baton);
