@@ -69,4 +69,4 @@ whose outputs are in several groups, and nothing to one whose outputs share a di
 
 A workstation that dies in `tar x` leaves a reservation on each of its latest folders, and `rm -r` waits 2 s for each: 12 s for 30, and a call that meets several can
 time out. Revoking them together would fail closes in folders that nobody wanted. [Sharing the silence](lost-claims-shared-silence.patch) among a group's
-reservations, so that each gets one more call, took 11 s, and was dropped. The stall is a known issue.
+reservations, so that each gets one more call, took 11 s, and was dropped. [Recalling them all at once](bugs/dead-workstations-tree-cannot-be-removed.md) ended the stall.

@@ -145,5 +145,34 @@ TEST(NameReserver, OneOfSeveralRacersGetsEachName) {
   });
 }
 
+TEST(NameReserver, ADeadHoldersTreeIsRemovedAfterTwoWaitsAtMost) {
+  for (const bool one_by_one : {false, true}) {
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      constexpr int kFolders = 30;
+      const Capability top = names.make("/top");
+      bool made = false;
+      Threads threads(cluster.loop());
+      threads.spawn([&] {
+        cluster.on("w0", [&](Client& shared) {
+          Desk desk(shared, top);
+          const Capability tree = must(desk.reserver.make_directory({top, {"tree"}}, 0755)).capability;
+          for (int each = 0; each < kFolders; ++each)
+            must(desk.reserver.make_directory({tree, {std::to_string(each)}}, 0755));
+          made = true;
+          desk.loop.sleep_until(kNever);
+        });
+      });
+      while (!made) cluster.loop().sleep_for(1ms);
+      cluster.kill("w0");
+      const Instant began = cluster.loop().now();
+      for (int each = 0; one_by_one && each < kFolders; ++each)
+        EXPECT_OK(names.unlink(names.at("/top/tree/" + std::to_string(each))));
+      EXPECT_OK(names.remove_tree(names.at("/top/tree")));
+      EXPECT_LT(cluster.loop().now() - began, 3 * kClaimSilence);
+      threads.join();
+    });
+  }
+}
+
 }  // namespace
 }  // namespace wick::test

@@ -44,6 +44,11 @@ Result<stored::Transaction> PeerService::inquire(Call& /*call*/, const stored::P
   });
 }
 
+Result<proto::Nothing> PeerService::recall_silent(Call& /*call*/, const proto::SilentClaimant& silent) {
+  names_.recalls().contest_new_files({silent.claimant(), silent.with_free_names()});
+  return proto::Nothing();
+}
+
 Result<proto::Nothing> PeerService::fence_locks(Call& /*call*/, const proto::ClaimIds& locks) {
   stored::DirectoryCommand command;
   *command.mutable_fence_locks() = locks;

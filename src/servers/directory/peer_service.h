@@ -16,6 +16,7 @@ class PeerService : public proto::DirectoryPeersService {
   Result<proto::PrepareReply> prepare(Call& call, const proto::PrepareRequest& request) override;
   Result<proto::Nothing> finish(Call& call, const stored::PartOutcome& outcome) override;
   Result<stored::Transaction> inquire(Call& call, const stored::PartId& id) override;
+  Result<proto::Nothing> recall_silent(Call& call, const proto::SilentClaimant& silent) override;
   Result<proto::Nothing> fence_locks(Call& call, const proto::ClaimIds& locks) override;
   Result<stored::DirectoryCounters> read_counters(Call& call, const proto::Nothing& request) override;
   Result<proto::Directories> read_parents(Call& call, const proto::Directories& request) override;

@@ -28,6 +28,11 @@ constexpr size_t kContendedSlots = 1021;
 constexpr Duration kSilenceStep = kClaimSilence / 4;
 constexpr Duration kForgottenAfter = 7 * 24h;
 
+bool is_for_new_files(const stored::Claim& claim) {
+  return is_occupancy(claim) ||
+         (claim.kind() == stored::Claim::RESERVATION && !hides_names(claim) && !claim.lapsed());
+}
+
 }  // namespace
 
 Recalls::Recalls(NameGroup& names)
@@ -56,6 +61,8 @@ Result<void> Recalls::make_way(stored::Step& step) {
     const bool reserves = reserves_against(*claim, step);
     if ((hides_names(*claim) && claim->claimant() != step.claimant()) || (reserves && needs_absence))
       ids.push_back(claim->id());
+    // The step would contest it too, but only after these recalls.
+    if (step.has_retire() && must_give_way(*claim, step)) contest(claim->id());
   }
   return recall_all(ids);
 }
@@ -130,7 +137,7 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
       return *std::move(reply);
 
     // Claims that hide names go together, or every look at one would wait for the same silent holder. So do
-    // occupancies, once one is wanted. A lock or a plain reservation goes only when it is wanted itself.
+    // occupancies, once one is wanted. A lock or a plain reservation goes only after a recall of its own.
     std::vector<uint64_t> ids;
     for (const stored::Claim* each : names_.claims().of_claimant(claim.claimant())) {
       const bool goes_along = hides_names(*each) || (is_occupancy(claim) && is_occupancy(*each));
@@ -139,6 +146,12 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
     }
     // Another thread may have revoked it, or the holder's own release may have arrived.
     if (std::ranges::count(ids, claim.id()) != 0) WICK_TRY(revoke(ids));
+    // Losing free names can fail a `close`, so those are asked for only once somebody has wanted some.
+    if (const Silent silent{claim.claimant(), reserves_all(claim)};
+        !reply && is_for_new_files(claim) && is_news(silent)) {
+      untold_.push_back(silent);
+      one_contested_.notify_all();
+    }
     RecallReply revoked;
     revoked.set_answer(RecallReply::RELEASED);
     return revoked;
@@ -258,10 +271,39 @@ void Recalls::contest(uint64_t id) {
   one_contested_.notify_all();
 }
 
+bool Recalls::is_news(Silent silent) {
+  const Instant now = names_.loop().now();
+  std::erase_if(told_, [&](const auto& each) { return each.second + kLongestRecall < now; });
+  return told_.size() < kMostContested && told_.try_emplace(silent, now).second;
+}
+
+// A machine that dies while it makes a tree has claims on many directories, in many groups. Whoever removes
+// the tree would otherwise wait for each in turn.
+void Recalls::tell_all_groups(Silent silent) {
+  proto::SilentClaimant news;
+  news.set_claimant(silent.claimant);
+  news.set_with_free_names(silent.with_free_names);
+  std::ignore = names_.for_each_group([&](GroupId group) -> Result<void> {
+    std::ignore = names_.ask(group, &proto::DirectoryPeersStub::recall_silent, news);
+    return {};
+  });
+}
+
+void Recalls::contest_new_files(Silent silent) {
+  // These recalls will go unanswered too, which the groups need not be told.
+  for (const bool with_free_names : {false, silent.with_free_names})
+    is_news({silent.claimant, with_free_names});
+  for (const stored::Claim* claim : names_.claims().of_claimant(silent.claimant)) {
+    if (is_for_new_files(*claim) && (silent.with_free_names || !reserves_all(*claim))) contest(claim->id());
+  }
+}
+
 void Recalls::recall_contested() {
   Threads threads(names_.loop());
   for (;;) {
-    one_contested_.wait_for([&] { return !contested_.empty(); });
+    one_contested_.wait_for([&] { return !contested_.empty() || !untold_.empty(); });
+    for (const Silent silent : std::exchange(untold_, {}))
+      threads.spawn([this, silent] { tell_all_groups(silent); });
     for (const uint64_t id : std::exchange(contested_, {})) {
       // If this recall fails, the step contests the claim again when it is retried.
       if (!turns_.contains(id) && threads.size() < kMostContested)

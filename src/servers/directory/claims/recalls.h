@@ -18,6 +18,14 @@ class Recalls {
  public:
   enum class Reason : uint8_t { wanted, contested, forgotten };
 
+  // As `SilentClaimant`.
+  struct Silent {
+    uint64_t claimant = 0;
+    bool with_free_names = false;
+
+    auto operator<=>(const Silent&) const = default;
+  };
+
   explicit Recalls(NameGroup& names);
 
   // Blocks until each claim that is in the step's way has ended, or its holder has said that it keeps it.
@@ -42,6 +50,8 @@ class Recalls {
 
   // The machine says that a claim was in a step's way. Never blocks.
   void contest(uint64_t id);
+  // Contests the claims that a silent holder has for new files. Never blocks.
+  void contest_new_files(Silent silent);
   // The leader's duties: recalls what was contested, and claims so old that their holder is probably gone.
   void recall_contested();
   void recall_forgotten();
@@ -66,6 +76,9 @@ class Recalls {
   Result<void> commit_silence(const stored::Silence& silence);
   Address address_of(const stored::Claim& claim) const;
   Result<void> revoke(std::span<const uint64_t> ids);
+  // False if the groups have been told of it lately.
+  bool is_news(Silent silent);
+  void tell_all_groups(Silent silent);
 
   NameGroup& names_;
   std::map<uint64_t, Turn> turns_;
@@ -73,6 +86,8 @@ class Recalls {
   std::multimap<uint64_t, Instant> unanswered_;  // By claimant: since when each call to it has waited.
   std::map<uint64_t, Address> moved_;  // By claim: where its holder is now, if that is not on record.
   std::set<uint64_t> contested_;
+  std::vector<Silent> untold_;
+  std::map<Silent, Instant> told_;
   Signal one_contested_;
   std::vector<std::pair<uint64_t, Instant>> contended_;  // By hash of the directory, with when that ends.
 };
