@@ -56,9 +56,11 @@ Result<void> Claimant::send_change(const proto::ChangeOrigin& origin,
     refused_.insert(*revoked);
     if (notice_refusal_) notice_refusal_();
     // Only an operation can say whether the change is a holder's or a bystander's.
-    if (locks_in_use_.contains(*revoked) || !operations_.contains(&Thread::current())) return outcome;
+    if (locks_in_use_.contains(*revoked) || !is_in_operation()) return outcome;
   }
 }
+
+bool Claimant::is_in_operation() const { return operations_.contains(&Thread::current()); }
 
 Result<void> Claimant::check_not_fenced() const {
   if (refusal_) return fail(*refusal_);

@@ -45,6 +45,8 @@ class Claimant {
   static Client for_client(Client client);
   explicit Claimant(Session& session);
 
+  bool is_in_operation() const;
+
   uint64_t id() const { return id_; }
   // As in `ChangeOrigin`.
   uint64_t command() const { return command_; }

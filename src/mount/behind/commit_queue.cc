@@ -6,6 +6,7 @@
 #include "mount/tree.h"
 #include "protocol/claim_limits.h"
 #include "protocol/outage.h"
+#include "protocol/retry.h"
 #include "protocol/safety_times.h"
 
 namespace wick::mount {
@@ -16,6 +17,7 @@ constexpr size_t kFullBatch = 512;
 // A passing file also has a part of its own on the wire.
 static_assert(2 * kFullBatch + 8 <= kMaxJobBatch);
 constexpr Duration kPatienceWithClaim = 100ms;
+constexpr Duration kUploadPause = 100ms;
 constexpr size_t kMostBatches = 64;
 constexpr size_t kMostChanges = 4 * kFullBatch;
 
@@ -33,7 +35,11 @@ std::vector<InodeRef> drafts_of(const Batch::Part& part) {
 }  // namespace
 
 CommitQueue::CommitQueue(Tree& tree)
-    : tree_(tree), changed_(tree.loop), uploads_(tree.loop, tree.publisher), sender_(tree.loop) {}
+    : tree_(tree),
+      changed_(tree.loop),
+      deadline_(tree.client, tree.loop),
+      uploads_(tree.loop, tree.publisher),
+      sender_(tree.loop) {}
 
 Batch::Part& CommitQueue::part_for(const InodeRef& directory, const ClaimedRef& claimed) {
   const uint64_t object = directory->entry.capability.object;
@@ -145,12 +151,12 @@ bool CommitQueue::has_room() const {
 }
 
 void CommitQueue::wait_for_room() {
-  changed_.wait_for([this] { return has_room(); });
+  if (!has_room()) deadline_.count_during([this] { changed_.wait_for([this] { return has_room(); }); });
 }
 
 void CommitQueue::flush() {
   tree_.occupied.catch_up();
-  flush_through(last_number_);
+  if (done_ < last_number_) deadline_.count_during([this] { flush_through(last_number_); });
 }
 
 void CommitQueue::flush_through(uint64_t number) {
@@ -209,6 +215,7 @@ void CommitQueue::send_batches() {
     if (sealed_.empty()) seal();
     Batch& batch = *sealed_.front();
     if (!failure_) {
+      deadline_.begin_batch();
       tree_.occupied.catch_up();
       if (const Result<void> committed = commit(batch); !committed) failure_ = committed.error();
     }
@@ -281,7 +288,9 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   std::vector<InodeRef> drafts;
   for (const Batch::Part& part : batch.parts | std::views::values)
     std::ranges::copy(drafts_of(part), std::back_inserter(drafts));
-  WICK_TRY(uploads_.finish(drafts));
+  WICK_TRY(retry(
+      {tree_.loop, kUploadPause}, [&] { return uploads_.finish(drafts); },
+      [this](const Error& error) { return is_outage(error) && tree_.loop.now() < deadline_.get(); }));
   if (!batch.has_outputs) tree_.output_intents.catch_up();
   std::map<const Inode*, NameChange> changes;
   for (const InodeRef& inode : drafts)
@@ -313,7 +322,12 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   const Semaphore::Held changing = call.cached.empty() ? Semaphore::Held() : tree_.committer.begin_change();
   sent_ = sealed_.front()->number;
   const Instant asked = tree_.loop.now();
-  std::vector<Entry> entries = WICK_TRY(call.send(tree_.client, may_cache));
+  std::vector<Entry> entries;
+  const auto send = [&](const Client& client) -> Result<void> {
+    entries = WICK_TRY(call.send(client, may_cache));
+    return {};
+  };
+  WICK_TRY(deadline_.limit(send));
   ++tree_.loop.counter("mount_batches_total");
   for (Batch::Part& part : batch.parts | std::views::values) {
     if (part.made) tree_.claimed.made(part.claimed, asked);

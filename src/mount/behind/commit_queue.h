@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "mount/behind/batch.h"
+#include "mount/behind/batch_deadline.h"
 #include "mount/behind/early_uploads.h"
 
 namespace wick::mount {
@@ -62,6 +63,7 @@ class CommitQueue {
 
   // These block until the batches have been committed, or have failed.
   void flush();
+  // This one is for giving a claim back, and waits out any outage.
   void flush_through(uint64_t number);
   // Blocks while a batch is on its way that saves this name, or with no name any, in a directory that is not
   // claimed. Another machine's version may follow it, so its draft no longer answers for the name.
@@ -94,6 +96,7 @@ class CommitQueue {
   bool ending_ = false;
   std::optional<Error> failure_;
   Signal changed_;
+  BatchDeadline deadline_;
   EarlyUploads uploads_;
   Threads sender_;
 };
