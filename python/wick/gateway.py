@@ -22,6 +22,8 @@ class _Stream:
     """A message is a line of words, of which the last is the size of the bytes that follow."""
 
     def __init__(self, path: str) -> None:
+        # A fork's child shares the socket, and must not speak for its parent.
+        self._owner = os.getpid()
         self._socket = socket.socket(socket.AF_UNIX)
         self._reader = self._socket.makefile("rb")
         try:
@@ -35,10 +37,13 @@ class _Stream:
         self._socket.close()
 
     def finish_sending(self) -> None:
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_WR)
+        if os.getpid() == self._owner:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_WR)
 
     def send(self, words: str, payload: bytes = b"") -> None:
+        if os.getpid() != self._owner:
+            raise Error("invalid", "a service does not survive a fork; make it in the child")
         try:
             self._socket.sendall(f"{words} {len(payload)}\n".encode() + payload)
         except OSError as error:

@@ -31,6 +31,7 @@ class Service:
         Returns after `stop`. Once a newer instance has the port, it raises `Error` as "version_conflict".
         """
         ended: Future[None] = Future()
+        owner = os.getpid()
 
         def run() -> None:
             try:
@@ -40,8 +41,9 @@ class Service:
                 ended.set_exception(error)
 
         def leave() -> None:
-            self.stop()
-            wait([ended], _SECONDS_TO_STOP)
+            if os.getpid() == owner:  # A fork's child inherits the hook.
+                self.stop()
+                wait([ended], _SECONDS_TO_STOP)
 
         # It serves on a thread of its own so that Ctrl-C, like the program's end, gives the port up in order.
         atexit.register(leave)

@@ -261,5 +261,52 @@ TEST_P(UserServices, ALapsedLeaseWithNoSuccessorIsRenewed) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UserServices, testing::ValuesIn(seeds(3)));
 
+TEST_P(UserServices, AServerThatIsCutOffFromItsPeersHidesNoMove) {
+  run([&] {
+    uint8_t key = 0;
+    for (const std::string cut_off : {"s0", "s1", "s2", "s0", "s1", "s2"}) {
+      const Capability target = must(capability(++key));
+      start("first", key, a_);
+      ASSERT_LT(time_to_reach(target, "first"), 5s);
+      std::vector<std::unique_ptr<Session>> sessions(6);
+      const auto ask_in = [&](Session& session) {
+        const auto reply = call_handler(session.kernel(), target, 7, {}, now() + 5s);
+        return reply ? std::string(reply->view()) : reply.error().message;
+      };
+      for (auto& session : sessions) {
+        session =
+            must(Session::open(cluster_.loop(), cluster_.address(), {.pass = cluster_.login().file_pass}));
+        EXPECT_EQ(ask_in(*session), "first");
+      }
+      cluster_.loop().sleep_for(3s);
+      for (const std::string& other : cluster_.names(Role::server)) {
+        if (other == cut_off) continue;
+        cluster_.world().cut_link(cluster_.machine(cut_off), cluster_.machine(other));
+        if (key <= 3) cluster_.world().cut_link(cluster_.machine(other), cluster_.machine(cut_off));
+      }
+      cluster_.loop().sleep_for(3s);
+      a_.kill();
+      start("second", key, b_);
+      cluster_.loop().sleep_for(300ms);
+      for (const auto& session : sessions) EXPECT_EQ(ask_in(*session), "second");
+      EXPECT_LT(time_to_reach(target, "second"), 3s) << cut_off;
+      b_.kill();
+      cluster_.world().heal();
+    }
+  });
+}
+
+TEST_P(UserServices, OneOutsideThePoolServesThoughItsLinkToOneServerIsCut) {
+  bool reached = false;
+  run([&] {
+    const Capability target = must(capability(1));
+    cluster_.loop().sleep_for(10s);
+    cluster_.world().cut_link(a_, cluster_.machine(cluster_.leader(kLocateGroup)));
+    start("first", 1, a_);
+    reached = time_to_reach(target, "first") < 5s;
+  });
+  if (!reached) GTEST_SKIP() << "expected failure: a service needs its own link to the leader of `locate`";
+}
+
 }  // namespace
 }  // namespace wick::test

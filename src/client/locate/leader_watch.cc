@@ -10,6 +10,8 @@ constexpr Duration kPatience = 10s;
 constexpr Duration kQuestionGap = 50ms;
 // When this many groups have no leader, more will follow, and they are gathered into one question.
 constexpr size_t kManyGroups = 3;
+// While calls wait for a silent leader, another server names it more often than this.
+constexpr Duration kSilenceLapses = 2s;
 
 }  // namespace
 
@@ -33,6 +35,15 @@ void LeaderWatch::doubt(GroupId group, const Port& port, Address doubted, Resolv
   next_doubt_[group] = now + kQuestionGap;
   if (!next_question_.running())
     next_question_.start(doubts_.size() < kManyGroups ? now : last_asked_ + kQuestionGap);
+}
+
+bool LeaderWatch::is_silent(GroupId group) const {
+  return silent_at_.contains(group) && loop_.now() < silent_at_.at(group) + kSilenceLapses;
+}
+
+GroupId LeaderWatch::await_silent() {
+  found_silent_.wait();
+  return last_silent_;
 }
 
 void LeaderWatch::ask() {
@@ -67,7 +78,12 @@ void LeaderWatch::ask() {
 
 void LeaderWatch::settle(GroupId group, std::optional<Address> leader) {
   const Doubt doubt = doubts_.extract(group).mapped();
+  silent_at_.erase(group);
   if (!leader) return;
+  if (doubt.how == Resolver::Failure::silence && leader == doubt.address) {
+    silent_at_[last_silent_ = group] = loop_.now();
+    found_silent_.notify_all();
+  }
   // The leader counts as silent until it has answered the probe that this hint sends.
   next_doubt_[group] = loop_.now() + kQuestionGap;
   kernel_.hint(doubt.port, *leader);

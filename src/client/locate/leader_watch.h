@@ -21,6 +21,10 @@ class LeaderWatch {
   // Says that calls to that address fail. It is called again and again while they wait, and never blocks.
   void doubt(GroupId group, const Port& port, Address doubted, Resolver::Failure how);
 
+  // As in `Locator`.
+  bool is_silent(GroupId group) const;
+  GroupId await_silent();
+
  private:
   struct Doubt {
     Port port;
@@ -40,6 +44,9 @@ class LeaderWatch {
   int64_t& queries_;
   std::map<GroupId, Doubt> doubts_;
   std::map<GroupId, Instant> next_doubt_;  // When each group's leader may next be asked for.
+  std::map<GroupId, Instant> silent_at_;   // When each silent leader was last said to lead.
+  GroupId last_silent_ = 0;
+  Signal found_silent_{loop_};
   Instant last_asked_;
   Timer next_question_;  // It replaces the one that is open.
   Threads question_;

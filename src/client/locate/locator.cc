@@ -12,6 +12,7 @@
 #include "client/locate/presented_pass.h"
 #include "client/locate/seed_search.h"
 #include "protocol/locate.wick.h"
+#include "protocol/outage.h"
 #include "protocol/points.h"
 #include "wick/threads.h"
 
@@ -23,6 +24,8 @@ using MapPointer = std::shared_ptr<const proto::ClusterMap>;
 constexpr Duration kRefreshGap = 200ms;
 // This is longer than an election takes. After it any server's map will do, since there may be no majority.
 constexpr Duration kPatienceForFirstMap = 500ms;
+// The same for a port's address. Each server that is cut off takes a tenth of this to send the caller on.
+constexpr Duration kPatienceForLeader = 2s;
 constexpr size_t kMostVacated = 64;
 // Most commands have ended before a session first shows a point for its own sake.
 constexpr Duration kShowGap = 1s;
@@ -91,6 +94,9 @@ class MapLocator final : public Locator {
     if (found == group_ports_.end()) return std::nullopt;
     return static_cast<GroupId>(found - group_ports_.begin());
   }
+
+  GroupId await_silent_leader() override { return leaders_.await_silent(); }
+  bool has_silent_leader(GroupId group) const override { return leaders_.is_silent(group); }
 
   Points& points() override { return points_; }
 
@@ -174,7 +180,7 @@ class MapLocator final : public Locator {
     }
     WICK_TRY(map(deadline));
     const std::optional<GroupId> group = group_at(port);
-    if (!group && server_at(port) == nullptr) return find(port, deadline);
+    if (!group && server_at(port) == nullptr) return find(port, stale, deadline);
     if (stale && !watch_.begun() && loop_.now() > last_query_sent_ + kRefreshGap) {
       // The addresses that we have are still worth trying if this fails.
       std::ignore = refresh(std::min(deadline, loop_.now() + kRefreshGap));
@@ -303,9 +309,19 @@ class MapLocator final : public Locator {
     return servers.empty() ? std::nullopt : std::optional(servers.front());
   }
 
-  Result<std::vector<Address>> find(const Port& port, Instant deadline) {
+  // The address that has failed may be from a server that is cut off, and would only give it again.
+  Result<std::vector<Address>> find(const Port& port, bool stale, Instant deadline) {
+    if (stale) {
+      auto found = ask_for_address(port, true, std::min(deadline, loop_.now() + kPatienceForLeader));
+      if (found || !is_silence(found.error())) return found;
+    }
+    return ask_for_address(port, false, deadline);
+  }
+
+  Result<std::vector<Address>> ask_for_address(const Port& port, bool from_leader, Instant deadline) {
     proto::PortQuery query;
     query.set_port(port.wire());
+    query.set_from_leader(from_leader);
     ++queries_;
     const auto found = WICK_TRY(proto::FinderStub(kernel_).find({cluster_.port}, query, {deadline}));
     return std::vector{Address::unpack(found.address())};

@@ -33,6 +33,11 @@ class Locator : public Resolver {
   // The group whose port this is; nothing for any other port, or before the first map.
   virtual std::optional<GroupId> group_at(const Port& port) const = 0;
 
+  // Whether calls to the group have lately met silence, although another server says that it has that leader.
+  virtual bool has_silent_leader(GroupId group) const = 0;
+  // Blocks until that is next said.
+  virtual GroupId await_silent_leader() = 0;
+
   virtual Points& points() = 0;
   // From now on the session shows a point whenever a server restarts, and renews it now and then. So it is a
   // witness even while it is idle.

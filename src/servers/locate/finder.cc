@@ -183,6 +183,7 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
   auto found = proto::LocateStub(context_.kernel())
                    .look_up(context_.keys.server_pass(), query, {context_.loop().now() + kLeaderPatience});
   if (found || found.error().code == Code::not_found) return found;
+  if (query.from_leader()) return fail(Code::not_here);
   // An old copy may give a wrong address, which is harmless, but must not say that nobody serves the port.
   const auto own_copy = context_.replicas.group(kLocateGroup).read_stale([&](View& view) -> Result<void> {
     found = WICK_TRY(address_of(view, query.port()));

@@ -3,6 +3,7 @@
 #include "client/connect/channels.h"
 #include "client/locate/locator.h"
 #include "protocol/outage.h"
+#include "protocol/points.h"
 #include "protocol/retry.h"
 #include "protocol/safety_times.h"
 #include "servers/process/endings.h"
@@ -17,6 +18,8 @@ constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLeavingTimeout = 1s;
 constexpr Duration kPreparedLife = 1s;
 constexpr Duration kPatienceWithLogs = 15s;
+// The leader has been silent for about twice this long already.
+constexpr Duration kPatienceWithLeader = 400ms;
 
 }  // namespace
 
@@ -30,6 +33,7 @@ PoolMember::PoolMember(Session& session, Objects& objects, const Capability& poo
       reporters_(loop_),
       pulser_(loop_) {
   pulser_.spawn([this] { keep_pulsing(); });
+  pulser_.spawn([this] { watch_leaders(); });
 }
 
 Result<void> PoolMember::prepare(const proto::Launch& launch) {
@@ -197,6 +201,21 @@ Result<void> PoolMember::send_pieces(proto::LogPieces pieces) {
   return {};
 }
 
+// It goes on calling a silent leader, since without tasks nothing else would show that the link is back.
+void PoolMember::watch_leaders() {
+  for (Locator& locator = session_.locator();;) {
+    const GroupId group = locator.await_silent_leader();
+    const auto call = [&](Instant deadline) -> Result<Message> {
+      const Port port = WICK_TRY(locator.group_port(group, deadline));
+      return session_.kernel().trans({.port = port}, kWitnessOperation, {}, {deadline, Resend::harmless});
+    };
+    do {
+      const Result<Message> reply = call(loop_.now() + kPatienceWithLeader);
+      cut_off_ = !reply && is_silence(reply.error()) && locator.has_silent_leader(group);
+    } while (cut_off_);
+  }
+}
+
 void PoolMember::keep_pulsing() {
   for (bool joined = false;;) {
     std::erase_if(prepared_, [&](const auto& each) { return loop_.now() > each.second.at + kPreparedLife; });
@@ -220,6 +239,7 @@ Result<void> PoolMember::pulse(Instant deadline) {
   proto::Heartbeat heartbeat;
   *heartbeat.mutable_boot() = boot_;
   heartbeat.set_leaving(leaving_);
+  heartbeat.set_cut_off(cut_off_);
   heartbeat.set_highest_epoch(highest_epoch_);
   for (const auto& [epoch, attempt] : attempts_) {
     if (!attempt.given_up || !attempt.process->ending()) *heartbeat.add_running() = attempt.fence;

@@ -30,6 +30,7 @@ class PoolMember {
   uint64_t highest_epoch() const { return std::max(highest_epoch_, spawns_.highest_epoch()); }
   FencedSpawns& spawns() { return spawns_; }
   bool leaving() const { return leaving_; }
+  bool cut_off() const { return cut_off_; }
   bool network_allowed() const { return network_allowed_; }
 
  private:
@@ -64,6 +65,7 @@ class PoolMember {
 
   Result<void> send_pieces(proto::LogPieces pieces);
 
+  void watch_leaders();
   void keep_pulsing();
   Result<void> pulse(Instant deadline);
   Result<Via> to_run_service(Instant deadline);
@@ -82,6 +84,7 @@ class PoolMember {
   Instant last_answered_pulse_;  // When the last pulse that got an answer was sent.
   bool network_allowed_ = false;
   bool leaving_ = false;
+  bool cut_off_ = false;  // As in `Heartbeat`.
   FencedSpawns spawns_{session_, objects_, pool_pass_, boot_};
   LogShipper shipper_;
   Threads reporters_;

@@ -173,7 +173,7 @@ void Process::terminate(Ending::Cause cause, std::string reason) {
   if (killed_ || terminated_) return;
   if (!running_ || order_.grace == 0s) return kill(cause, std::move(reason));
   terminated_ = make_ending(cause, std::move(reason), kKilledStatus);
-  sandbox_->terminate();
+  if (!order_.gateway) sandbox_->terminate();
   give_up_reader();
   threads_.spawn([this] { wait_out_grace(); });
 }
@@ -181,6 +181,13 @@ void Process::terminate(Ending::Cause cause, std::string reason) {
 // The grace period is cut short if the job's user has been removed.
 void Process::wait_out_grace() {
   const Instant deadline = loop_.now() + order_.grace;
+  // Most services die of the signal, which would leave the outcomes of their calls unknown.
+  Threads signalling(loop_);
+  signalling.spawn([this, gateway = order_.gateway] {
+    if (!gateway) return;
+    gateway->give_up_ports(loop_.now() + order_.grace / 2);
+    if (running_) sandbox_->terminate();
+  });
   const std::string pass = client_.login.file_pass.wire();
   while (running_ && loop_.now() < deadline &&
          !is_revoked(check_pass(client_.session, pass, ObjectKind::file_pass,

@@ -120,6 +120,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     }
     proto::Prepared prepared;
     prepared.set_highest_epoch(pool_.highest_epoch());
+    prepared.set_cut_off(pool_.cut_off());
     return prepared;
   }
 

@@ -120,7 +120,12 @@ void Membership::probe(Processor& processor) {
   if (processor.excused > kMostExcused) return give_up(processor, "lost touch with the servers");
   end_silence(processor);
   processor.answering = processor.excused <= kOverdue;
+  processor.cut_off = answer->cut_off();
   take_back(processor);
+}
+
+void Membership::note_cut_off(Processor& processor, bool cut_off) {
+  if (std::exchange(processor.cut_off, cut_off) != cut_off) take_back(processor);
 }
 
 void Membership::end_silence(Processor& processor) {

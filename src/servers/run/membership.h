@@ -26,6 +26,7 @@ class Membership {
   // Whether the attempt was given to this boot.
   bool is_from(const Placement& attempt, const proto::Boot& boot);
   void drain(Processor& processor, bool draining);
+  void note_cut_off(Processor& processor, bool cut_off);
 
  private:
   bool answers(const Processor& processor, Address at);

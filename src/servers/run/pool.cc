@@ -19,7 +19,7 @@ constexpr int kMostLooksForExtraSlot = 32;
 proto::ProcessorStatus::State Processor::state() const {
   using Status = proto::ProcessorStatus;
   if (record.down()) return Status::DOWN;
-  if (!answering) return Status::SILENT;
+  if (!answering || cut_off) return Status::SILENT;
   if (record.draining()) return Status::DRAINING;
   return aside_for > 0s ? Status::SET_ASIDE : Status::UP;
 }

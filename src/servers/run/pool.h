@@ -57,6 +57,7 @@ struct Processor {
   uint64_t last_used = 0;
 
   bool answering = false;
+  bool cut_off = false;   // From another group's leader, by its own word. Its tasks would fail.
   Duration silence = {};  // Counts only while this server runs and leads.
   Duration excused = {};  // The silence since its last pulse that was excused because it answered probes.
 

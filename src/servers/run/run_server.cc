@@ -29,9 +29,10 @@ class PoolService : public proto::PoolService {
     proto::Orders orders;
     orders.set_network_allowed(known_settings(context_).jobs_may_use_network);
     farm->attempts.pass_epoch(heartbeat.highest_epoch());
-    const Processor& processor =
+    Processor& processor =
         *WICK_TRY(heartbeat.leaving() ? farm->membership.leave(heartbeat.boot())
                                       : farm->membership.hear(heartbeat.boot(), call.capability, call.from));
+    farm->membership.note_cut_off(processor, heartbeat.cut_off());
     if (farm->limits.hear(processor.id(), heartbeat)) farm->attempts.dispatch();
     for (const proto::Fence& fence : heartbeat.running()) {
       if (!farm->attempts.find(fence.epoch())) *orders.add_given_up() = fence;

@@ -29,11 +29,15 @@ void ServiceWatch::start() {
 
 void ServiceWatch::tick(Processor& processor, Promised& promised) {
   attempts_.note_lasting_services(processor);
-  const bool silent = ++unanswered_[processor.id()] > kTicksOfSilence;
+  const bool silent = ++unanswered_[processor.id()] > kTicksOfSilence || processor.cut_off;
   context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
   threads_.spawn([this, id = processor.id(), server = processor.capability(kPoolObject)] {
     const Instant deadline = context_.loop().now() + kTicksOfSilence * kTick;
-    if (proto::ProcessStub(context_.kernel()).prepare(server, {}, {deadline})) unanswered_.erase(id);
+    const auto answer = proto::ProcessStub(context_.kernel()).prepare(server, {}, {deadline});
+    if (!answer) return;
+    unanswered_.erase(id);
+    // Its next pulse would come too late.
+    if (answer->cut_off() && !std::exchange(pool_.at(id).cut_off, true)) pool_.update(pool_.at(id));
   });
   if (!silent && !processor.record.draining()) return;
 
@@ -54,7 +58,7 @@ void ServiceWatch::tick(Processor& processor, Promised& promised) {
     if (silent) {
       processor.answering = false;
       pool_.update(processor);
-      attempts_.lose(attempt, "went silent");
+      attempts_.lose(attempt, processor.cut_off ? "was cut off from a server" : "went silent");
     } else if (!attempt->stopping()) {
       attempts_.stop(epoch, proto::WAITING);
     }

@@ -49,6 +49,11 @@ class LinuxGateway final : public Gateway {
     return {};
   }
 
+  void give_up_ports(Instant deadline) override {
+    for (const auto& [key, service] : services_) service->host().stop();
+    port_closed_.wait_for([this] { return services_.empty(); }, deadline);
+  }
+
   void conclude(proto::Ending& ending) override {
     concluded_ = true;
     ending.set_calls_in_doubt(calls_in_doubt_ > 0);
@@ -160,11 +165,14 @@ class LinuxGateway final : public Gateway {
       return fail(Code::no_space, fmt::format("a job can serve {} ports", kMaxPorts));
     if (!services_.emplace(key, &service).second)
       return fail(Code::exists, "the job already serves that port");
-    const Finally forget([&] { services_.erase(key); });
-    taken_over_.erase(key);
-    WICK_TRY(stream.write("ok"));
+    Threads watcher(loop_);
     {
-      Threads watcher(loop_);
+      const Finally forget([&] {
+        services_.erase(key);
+        port_closed_.notify_all();
+      });
+      taken_over_.erase(key);
+      WICK_TRY(stream.write("ok"));
       watcher.spawn([&] {
         std::ignore = stream.read_header();
         host->stop();
@@ -173,6 +181,8 @@ class LinuxGateway final : public Gateway {
       if (!served && served.error().code == Code::version_conflict) taken_over_.insert(key);
       WICK_TRY(served);
     }
+    // If the port was given up for it, the command might otherwise exit before it has had its signal.
+    watcher.join();
     return stream.write("ok");
   }
 
@@ -187,6 +197,7 @@ class LinuxGateway final : public Gateway {
   size_t calls_in_doubt_ = 0;                        // In progress, or ended with no known outcome.
   bool told_of_replacement_ = false;
   bool concluded_ = false;
+  Signal port_closed_{loop_};
   Semaphore connections_{loop_, kMaxConnections};
   Semaphore calls_{loop_, kMaxCalls};
   Semaphore payload_bytes_{loop_, 2 * kMaxPayloadSize};
