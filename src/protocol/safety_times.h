@@ -7,8 +7,8 @@
 namespace wick {
 
 // The part of a lease that its holder uses, counted from when it asked. The rest allows for clocks that run
-// at different rates.
-constexpr Duration usable_part(Duration lease) { return lease - lease / 50; }
+// at different rates: a time daemon may slow the holder's by a twelfth, and speed the giver's up by as much.
+constexpr Duration usable_part(Duration lease) { return lease / 13 * 11; }
 
 // Leaders
 
@@ -32,7 +32,7 @@ static_assert(kLease < usable_part(kCacheLease), "a leader that may still read m
 // How long a leader keeps its record of a holder whose lease has run out, so that the holder can catch up.
 inline constexpr Duration kRememberHolders = 10min;
 // A cache lease that is in use is renewed once less than this is left.
-inline constexpr Duration kRenewWhenLeft = 180ms;
+inline constexpr Duration kRenewWhenLeft = 160ms;
 // Linux is given half of what is left of a lease, if at least this much is left. The other half covers the
 // time until the reply is written, Linux's rounding up by two ticks, and the time until the asking process
 // runs again, which is when the timeout starts.
@@ -59,7 +59,7 @@ inline constexpr Duration kOrderLife = 2s;
 // A processor kills an attempt that holds units once the run service has not answered for this long.
 inline constexpr Duration kUnitsLease = 30s;
 // How long the run service keeps a lost attempt's units from others, unless it hears that it has ended.
-inline constexpr Duration kUnitsWithheld = 34s;
+inline constexpr Duration kUnitsWithheld = 40s;
 static_assert(kOrderLife + kUnitsLease + 1s < usable_part(kUnitsWithheld),
               "an attempt must have been killed before its units are given to another");
 

@@ -1,5 +1,6 @@
 // What a change of leader costs while caches hold leases, and that it outdates none of them.
 #include "cache/mount_model.h"
+#include "client/leases/leases.h"
 #include "protocol/safety_times.h"
 #include "support/sim_cluster.h"
 
@@ -50,6 +51,38 @@ TEST_P(LeasedFailover, AHolderThatIsCutOffWithTheLeaderDelaysNobodyAndShowsNothi
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LeasedFailover, testing::ValuesIn(seeds(12)));
+
+// The simulator's clocks are exact, so the two times are stretched afterwards, as time daemons could have.
+TEST_P(LeasedFailover, ASlowHoldersLeaseEndsBeforeAFastLeaderHasWaitedItOut) {
+  SimCluster cluster(GetParam(), {.workstations = 2});
+  cluster.run([&] {
+    const Capability& root = cluster.login().root;
+    const auto change = [&](Client& client) { must(Names(client).symlink({root, {"n"}}, "anywhere")); };
+    cluster.on("w1", change);
+    Threads reader(cluster.loop());
+    bool reading = true;
+    Instant last_answered;
+    reader.spawn([&] {
+      cluster.on("w0", [&](Client client) {
+        client.timeout = 20ms;
+        const auto use = client.session.leases().expect_use();
+        while (reading) {
+          if (Names(client).lookup({root, {"n"}})) last_answered = cluster.loop().now();
+          client.session.loop().sleep_for(1ms);
+        }
+      });
+    });
+    cluster.loop().sleep_for(2s + 1ms * cluster.loop().random_below(200));
+    cluster.partition({"w0"});
+    const Instant cut = cluster.loop().now();
+    cluster.on("w1", change);
+    const Duration waited = cluster.loop().now() - cut;
+    reading = false;
+    reader.join();
+    EXPECT_GT(last_answered, cut + kLeastLeaseForLinux);
+    EXPECT_LE((last_answered - cut) * 12 / 11, waited * 12 / 13);
+  });
+}
 
 }  // namespace
 }  // namespace wick::test

@@ -16,11 +16,9 @@ constexpr Duration kLongQuiet = 10s;
 // More than a group can have given out while one of its members was behind.
 constexpr uint64_t kLeastSkip = 1 << 30;
 
-// The latest time on this clock that could be `quiet` ago on another member's, whose clock may run at a
-// different rate.
-Instant moment_before(Instant now, int64_t quiet) {
-  return now - Duration(quiet) * (kLease / 1ms) / (kPromise / 1ms);
-}
+// `quiet` is by another member's clock. That may time a part of the wait for a lease, since `usable_part`
+// allows for the fastest clock throughout.
+Instant moment_before(Instant now, int64_t quiet) { return now - Duration(quiet); }
 
 }  // namespace
 
