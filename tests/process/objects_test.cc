@@ -37,6 +37,7 @@ TEST_F(ObjectsTest, AProcessGetsAPlainEnvironmentAndGivesItsStatusAndOutput) {
     return 7;
   };
   cluster_.run([&] {
+    must(Names(cluster_.client()).mkdir({cluster_.client().login.root, {"a"}}));
     const JobResult result = result_of({{"show"}, {"HOME=/wick", "WICK_NODE=forged"}, "/a/../../b/"});
     EXPECT_EQ(result.status, 7);
     EXPECT_EQ(result.out, "HOME=/wick PATH=/usr/local/bin:/usr/bin:/bin WICK_NODE=p0 ");

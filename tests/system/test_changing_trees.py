@@ -98,10 +98,14 @@ class ChangingTrees(ClusterTest):
             owned.uid = os.geteuid() + 1
             marked.pax_headers = {"SCHILY.xattr.user.status": "approved"}
             linked.type, linked.linkname = tarfile.LNKTYPE, "marked"
-            for entry in (owned, marked, linked):
+            kit, parted = map(tarfile.TarInfo, ("kit", "kit/parted"))
+            kit.type, kit.pax_headers = tarfile.DIRTYPE, {"SCHILY.xattr.user.wick.sealed": "1"}
+            parted.type, parted.linkname = tarfile.LNKTYPE, "marked"
+            for entry in (owned, marked, linked, kit, parted):
                 tar.addfile(entry)
         said = self.cluster.run("import", "-", self.top, input=stream.getvalue()).stderr.decode()
-        self.assertRegex(said, "not kept: the owners .* owned; the extended .* marked; the hard .* linked")
+        self.assertRegex(said, "not kept: the owners .* owned; the extended .* marked; "
+                               "the hard links of 1 name, such as kit/parted")
         self.cluster.run("seal", self.top, f"{self.top}/sealed")
         own = self.cluster.run("export", self.top).stdout
         self.assertEqual(self.cluster.run("import", "-", f"{self.top}.again", input=own).stderr, b"")
