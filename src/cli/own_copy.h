@@ -20,13 +20,14 @@ class OwnCopy {
   Result<void> require_outside(const Path& folder, ino_t inode) const;
 
   // For a local copy.
-  void add(const Path& folder, ino_t inode) { folders_.emplace(inode, folder); }
+  void add(const Path& folder, ino_t inode);
   Result<void> require_outside(const Capability& directory) const;
 
  private:
   Result<void> require_different(const Capability& directory, const Path& folder) const;
 
   const Client& client_;
+  ino_t top_ = 0;  // The first that was added.
   std::map<ino_t, Capability> directories_;
   std::map<ino_t, Path> folders_;
 };
