@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/observer.h"
+#include "client/names/after_change.h"
 #include "node/disk/listed_disks.h"
 #include "node/local/node_process.h"
 #include "servers/process/sandbox/machine_view.h"
@@ -14,6 +15,7 @@ using proto::DiskState;
 
 constexpr Duration kAskEvery = 200ms;
 constexpr Duration kPatience = 2s;
+constexpr std::string_view kListChanged = "the change to its list of disks stands";
 
 Result<ListedNode> find_own_server(const Folder& folder, const std::string& name) {
   ListedNode node{WICK_TRY(read_node_file(folder, name)), name};
@@ -67,7 +69,8 @@ Result<void> require_unseen_by_jobs(const Folder& folder, const std::string& pat
 
 // A server that is stopped reads the list when it starts.
 Result<void> unless_stopped(const Result<void>& awaited) {
-  return !awaited && awaited.error().code == Code::unavailable ? Result<void>() : awaited;
+  return !awaited && awaited.error().code == Code::unavailable ? Result<void>()
+                                                               : after_change(awaited, kListChanged);
 }
 
 }  // namespace
@@ -97,7 +100,7 @@ Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::
           return disk != nullptr && disk->state() == DiskState::WORKING;
         });
       });
-  return !awaited && !trouble.empty() ? fail(awaited.error().code, trouble) : unless_stopped(awaited);
+  return !awaited && !trouble.empty() ? fail(Code::incomplete, trouble) : unless_stopped(awaited);
 }
 
 Result<void> retire_server_disk(LinuxLoop& loop, const Folder& folder, const std::string& server,
@@ -120,12 +123,14 @@ Result<void> retire_server_disk(LinuxLoop& loop, const Folder& folder, const std
     return is_wanted(read_disk_list(folder, server).value_or(DiskList{{}}));
   };
   if (!at_once) {
-    WICK_TRY(await_storage(loop, folder, node, deadline, [&](const proto::NodeStorage& storage) {
-      const DiskState* disk = find_disk(storage, listed);
-      if (is_wanted_again() || (disk != nullptr && disk->state() == DiskState::EMPTIED)) return true;
-      return (disk == nullptr || !disk->trouble().empty()) && !storage.is_checking() &&
-             storage.files_short_of_copies() == 0;
-    }));
+    const Result<void> emptied =
+        await_storage(loop, folder, node, deadline, [&](const proto::NodeStorage& storage) {
+          const DiskState* disk = find_disk(storage, listed);
+          if (is_wanted_again() || (disk != nullptr && disk->state() == DiskState::EMPTIED)) return true;
+          return (disk == nullptr || !disk->trouble().empty()) && !storage.is_checking() &&
+                 storage.files_short_of_copies() == 0;
+        });
+    WICK_TRY(after_change(emptied, kListChanged));
     WICK_TRY(change_list(folder, server, [&](DiskList& list) -> Result<void> {
       if (is_wanted(list)) return fail(Code::exists, listed + " has been added again, and stays");
       std::erase(list.retiring, listed);

@@ -73,6 +73,19 @@ la_ssize_t write_block(archive* writer, void* descriptor, const void* bytes, siz
   return ARCHIVE_FATAL;
 }
 
+// libarchive takes the two sides of a decimal time's point as they stand, so before 1970 the fraction counts
+// backwards. It has no way to write -0.5.
+void set_time(archive_entry* entry, Duration time) {
+  if (time < 0s) time = std::min<Duration>(time, -1s);
+  archive_entry_set_mtime(entry, time / 1s, std::abs((time % 1s).count()));
+}
+
+Duration time_of(archive_entry* entry) {
+  const Duration whole = since_epoch({archive_entry_mtime(entry), 0});
+  const Duration fraction(archive_entry_mtime_nsec(entry));
+  return whole < 0s ? whole - fraction : whole + fraction;
+}
+
 std::string text_or_empty(const char* text) { return text != nullptr ? text : ""; }
 
 }  // namespace
@@ -102,8 +115,7 @@ Result<void> TarWriter::begin(const TarEntry& entry) {
                                                                            : AE_IFREG);
   archive_entry_set_size(header.get(), is_file ? entry.size : 0);
   archive_entry_set_perm(header.get(), entry.mode);
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(entry.modified));
-  archive_entry_set_mtime(header.get(), seconds.count(), (Duration(entry.modified) - seconds).count());
+  set_time(header.get(), Duration(entry.modified));
   if (entry.type == Type::symlink) archive_entry_copy_symlink(header.get(), entry.link.c_str());
   if (entry.type == Type::hard_link) archive_entry_copy_hardlink(header.get(), entry.link.c_str());
   if (entry.sealed) archive_entry_xattr_add_entry(header.get(), kSealedAttribute, "1", 1);
@@ -171,7 +183,7 @@ Result<std::optional<TarEntry>> TarReader::next() {
       type,
       static_cast<uint64_t>(archive_entry_size(header)),
       archive_entry_perm(header),
-      since_epoch({archive_entry_mtime(header), archive_entry_mtime_nsec(header)}).count(),
+      time_of(header).count(),
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
       is_sealed(header),
       has_other_owner(header),

@@ -54,6 +54,17 @@ class Backup(ClusterTest):
         (top / "link").symlink_to("../caf\u00e9" * 30)
         return top
 
+    def test_a_time_before_1970_means_what_it_does_to_others(self) -> None:
+        stream = io.BytesIO()
+        with tarfile.open(fileobj=stream, mode="w") as tar:
+            header = tarfile.TarInfo("scan")
+            header.mtime = -86400.25
+            tar.addfile(header)
+        self.cluster.run("import", "-", "/old", input=stream.getvalue())
+        self.assertEqual(self.cluster.json("stat", "/old/scan")["modified"], -86400_250_000_000)
+        with tarfile.open(fileobj=io.BytesIO(self.cluster.run("export", "/old").stdout)) as tar:
+            self.assertEqual(tar.getmember("./scan").mtime, header.mtime)
+
     def test_a_tree_comes_back_whole_in_another_cluster(self) -> None:
         top = self.make_tree("original")
         self.cluster.run("put", "-r", top, "/original")

@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 
-from cluster import WICK
+from cluster import WICK, eventually
 from mounts import Mount, MountTest, shell
 
 
@@ -66,6 +66,20 @@ class Copies(MountTest):
         self.addCleanup(mount.close)
         shell("mkdir -p show/{a,b,c,d,e}/{f,g,h}/{i,j}", mount.path)
         new.run("put", "-r", mount.path / "show", "/show")
+
+    def test_a_seal_removes_the_copy_of_a_dead_builder_but_not_of_a_living_one(self):
+        shell("mkdir -p kit/d out; head -c 4M /dev/zero > kit/large", self.a)
+        kit, out = f"{self.name}/kit", f"{self.name}/out"
+        self.cluster.run("seal", kit, f"{out}/v1")
+        with self.cluster.start("import", "-", f"{out}/copy", stdin=subprocess.PIPE) as builder:
+            builder.stdin.write(self.cluster.run("export", f"{out}/v1").stdout[:2 << 20])
+            builder.stdin.flush()
+            eventually(lambda: ".sealing-" in self.cluster.text("ls", out), what="a part of the copy")
+            self.cluster.run("seal", kit, f"{out}/v2")
+            self.assertIn(".sealing-", self.cluster.text("ls", out))
+            builder.kill()
+        self.cluster.run("seal", kit, f"{out}/v3")
+        self.assertEqual(self.cluster.text("ls", out).split(), ["v1", "v2", "v3"])
 
     def test_one_hard_link_is_not_moved_onto_another(self):
         shell("mkdir d; echo x > a; ln a b; ln a d/a", self.a)

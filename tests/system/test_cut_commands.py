@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -121,6 +122,13 @@ class Cuts(ClusterTest):
         other.run("down")
         blade.error(*join, "dead", "--rekeyed", "--timeout", "1s")
         self.assertEqual({file: file.read_bytes() for file in blade.dir.rglob("*.toml")}, before)
+
+    def test_a_disk_that_will_be_retired_later_gives_no_definite_error(self):
+        cluster = self.new_cluster()
+        cluster.run("up", "--processors", 0, "--disks", 2)
+        disks = tomllib.loads((cluster.dir / "nodes/s0/disks.toml").read_text())["disks"]
+        cluster.run("node", "stop", "s0")
+        self.assertEqual(cluster.json("disk", "retire", "s0", disks[0], status=1)["error"], "incomplete")
 
     def test_python_does_not_know_what_a_killed_command_has_done(self):
         stand_in = self.cluster.scratch / "wick"

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/names/tree_progress.h"
+#include "protocol/outage.h"
 
 namespace wick {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 constexpr int kRemovals = 3;
 constexpr std::string_view kPrefix = ".sealing-";
 constexpr size_t kDigits = 16;
+
+std::string scaffold_name(uint64_t number) { return fmt::format("{}{:0{}x}", kPrefix, number, kDigits); }
+
+Target sign_of_life_for(const Target& copy) { return {copy.start, {copy.names.back() + ".live"}}; }
 
 }  // namespace
 
@@ -20,11 +25,29 @@ bool is_scaffold_name(std::string_view name) {
 
 Scaffold::Scaffold(const Client& client, const Capability& parent, std::string final_name)
     : names_(client),
-      place_{parent,
-             {fmt::format("{}{:0{}x}", kPrefix, client.session.loop().random_below(UINT64_MAX), kDigits)}},
+      place_{parent, {scaffold_name(client.session.loop().random_below(UINT64_MAX))}},
       final_name_(std::move(final_name)) {}
 
+// A copy is renamed before it is emptied, so that a builder who was only paused cannot name what is left of
+// it.
+Result<void> Scaffold::remove_copies_of_the_dead() {
+  for (const Entry& entry : WICK_TRY(names_.list_page(place_.start, kPrefix))) {
+    if (!entry.home || !is_scaffold_name(entry.name)) continue;
+    const Target copy = Target{place_.start}.child(entry.name);
+    const auto is_dead = names_.reserve(sign_of_life_for(copy));
+    if (!is_dead) continue;
+    WICK_TRY((*is_dead)->release());
+    const Target doomed{place_.start, {scaffold_name(entry.serial ^ entry.version)}};
+    WICK_TRY(names_.rename(copy, doomed, {.if_version = 0}));
+    WICK_TRY(names_.remove_tree(doomed));
+  }
+  return {};
+}
+
 Result<Entry> Scaffold::make(std::optional<uint32_t> mode) {
+  if (const Result<void> swept = remove_copies_of_the_dead(); !swept && is_outage(swept.error()))
+    return fail(swept.error());
+  sign_of_life_ = WICK_TRY(names_.reserve(sign_of_life_for(place_)));
   const NameChange change{
       place_.names.back(), NameChange::MakeDirectory{.future_name = final_name_}, {.mode = mode}};
   stage_ = Stage::may_exist;
@@ -39,7 +62,10 @@ Result<Entry> Scaffold::make(std::optional<uint32_t> mode) {
 Result<Entry> Scaffold::finish() {
   stage_ = Stage::may_be_named;
   Result<Entry> named = names_.rename(place_, {place_.start, {final_name_}}, {.if_version = 0});
-  if (named) stage_ = Stage::absent;
+  if (named) {
+    stage_ = Stage::absent;
+    std::ignore = sign_of_life_->release();
+  }
   if (!named && named.error().code != Code::outcome_unknown) stage_ = Stage::exists;
   return named;
 }
@@ -57,6 +83,7 @@ Result<void> Scaffold::remove() {
 Error Scaffold::abandon(Error error) {
   if (stage_ == Stage::absent) return error;
   const Result<void> removed = remove();
+  if (removed) std::ignore = sign_of_life_->release();
   const bool gone = removed || (stage_ == Stage::exists && removed.error().code == Code::not_found);
   if (gone || stage_ == Stage::may_be_named) return error;
   return {Code::incomplete,

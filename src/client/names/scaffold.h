@@ -1,5 +1,6 @@
 // A sealed tree is built under a name of its own and then renamed, so that nobody sees half of it under the
-// real name, and so that nothing is sealed but what its builder has made.
+// real name, and so that nothing is sealed but what its builder has made. The builder holds a reservation
+// meanwhile, by which the next one in that directory knows the copies of the dead, and removes them.
 #pragma once
 
 #include "wick/names.h"
@@ -25,10 +26,12 @@ class Scaffold {
   enum class Stage : uint8_t { absent, may_exist, exists, may_be_named };
 
   Result<void> remove();
+  Result<void> remove_copies_of_the_dead();
 
   Names names_;
   Target place_;
   std::string final_name_;
+  std::unique_ptr<Reservation> sign_of_life_;
   Stage stage_ = Stage::absent;
 };
 
