@@ -21,7 +21,9 @@ install(DIRECTORY include/wick src/protocol/wick ${WICK_GENERATED}/wick DESTINAT
         FILES_MATCHING PATTERN *.h PATTERN *.proto)
 install(DIRECTORY ${WICK_GENERATED}/protocol DESTINATION include/wick/generated FILES_MATCHING PATTERN *.pb.h)
 write_basic_package_version_file(WickConfigVersion.cmake COMPATIBILITY SameMinorVersion)
-set(library_needs protobuf::libprotobuf-lite sodium crypto xxhash boost_context Threads::Threads)
+# Only the full protobuf has the messages of google/protobuf/, which users' services may import.
+set(library_needs protobuf::libprotobuf-lite protobuf::libprotobuf
+    sodium crypto xxhash boost_context Threads::Threads)
 set(suggested python3 libprotobuf-dev protobuf-compiler libsodium-dev libssl-dev libxxhash-dev libboost-context-dev)
 if(WICK_IPSEC_MB)
   list(APPEND library_needs -l:libIPSec_MB.a)

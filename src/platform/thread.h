@@ -40,10 +40,10 @@ class Thread : public QueuePlace, public GroupPlace {
   // Inherited from the thread that started this one. See `UrgencyScope`.
   std::optional<Urgency> urgency;
 
- private:
   // Not a `std::exception`, so that ordinary handlers let it pass.
   struct Cancelled {};
 
+ private:
   ~Thread() { leave_group(); }
   static void enter(void* argument) noexcept;
   void leave_group();

@@ -9,6 +9,7 @@
 #include "client/service/port_tenure.h"
 #include "client/service/running_attempts.h"
 #include "platform/encoding.h"
+#include "platform/thread.h"
 #include "protocol/keep_alive.h"
 #include "protocol/outage.h"
 #include "protocol/port_proof.h"
@@ -100,6 +101,17 @@ class HandlerService final : public Service {
   UserService::Handler handler_;
   Turns& turns_;
 };
+
+// One call's exception must not end the service for all the others.
+Result<Message> run_handler(const Server::Proceed& run, Call& call) try {
+  return run(call);
+} catch (const Thread::Cancelled&) {
+  throw;
+} catch (const std::exception& error) {
+  return fail(Code::handler_failed, std::string("the handler threw: ") + error.what());
+} catch (...) {
+  return fail(Code::handler_failed, "the handler threw");
+}
 
 class LeasedService final : public UserService {
  public:
@@ -208,7 +220,7 @@ class LeasedService final : public UserService {
     const Result<Instant> admitted = start_by(call);
     if (!tenure_.held()) return fail(Code::not_here);
     if (!admitted) return fail(admitted.error());
-    Result<Message> reply = run(call);
+    Result<Message> reply = run_handler(run, call);
     if (gate_ && (reply || reply.error().code == Code::handler_failed)) {
       if (const Result<void> passed = gate_->pass(session_.loop().now() + kPatienceWithGate); !passed)
         reply = fail(Code::outcome_unknown,

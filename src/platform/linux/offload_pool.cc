@@ -11,7 +11,12 @@ constexpr size_t kMostWorkers = 1024;
 }  // namespace
 
 struct OffloadPool::Job : detail::Link {
+  void perform() try { work(); } catch (...) {
+    thrown = std::current_exception();
+  }
+
   Task work;
+  std::exception_ptr thrown;
   Thread& caller = Thread::current();
   bool running = false;
 };
@@ -37,6 +42,7 @@ void OffloadPool::run(Task work) {
   const Finally finish([&] { withdraw(job); });
   submit(job);
   job.caller.block();
+  if (job.thrown) std::rethrow_exception(job.thrown);
 }
 
 void OffloadPool::collect() {
@@ -62,7 +68,7 @@ void OffloadPool::submit(Job& job) {
     // Linux has no thread to give, and stalling the loop is better than waiting for ever.
     ended_.push_back(job);
     lock.unlock();
-    job.work();
+    job.perform();
     wake_loop_();
   }
 }
@@ -86,7 +92,7 @@ void OffloadPool::serve() {
     job.unlink();
     job.running = true;
     lock.unlock();
-    job.work();
+    job.perform();
     lock.lock();
     job.running = false;
     const bool first = !ended_.linked();

@@ -24,7 +24,17 @@ namespace {
 namespace pb = google::protobuf;
 using wick::generator::kOptionsFile;
 
-constexpr uint32_t kDefaultServiceNumber = 256;
+constexpr uint32_t kFirstUsersNumber = 256;
+
+// The keywords of C++, and the usual macros whose names are in lower case.
+constexpr std::string_view kReservedWords =
+    " alignas alignof and and_eq asm assert auto bitand bitor bool break case catch char char8_t char16_t "
+    "char32_t class co_await co_return co_yield compl concept const const_cast consteval constexpr constinit "
+    "continue decltype default delete do double dynamic_cast else enum errno explicit export extern false "
+    "float for friend goto if inline int linux long mutable namespace new noexcept not not_eq nullptr "
+    "operator or or_eq private protected public register reinterpret_cast requires return short signed "
+    "sizeof static static_assert static_cast struct switch template this thread_local throw true try typedef "
+    "typeid typename typeof union unix unsigned using virtual void volatile wchar_t while xor xor_eq ";
 
 constexpr std::string_view kServiceTemplate = R"(
 class {name}Stub {{
@@ -72,10 +82,19 @@ void require(bool holds, const std::string& where, std::string_view complaint) {
   if (!holds) throw std::invalid_argument(fmt::format("{}: {}", where, complaint));
 }
 
-std::string snake_case(const std::string& name) {
+std::string method_name(const std::string& name) {
   std::string out = std::regex_replace(name, std::regex("([a-z0-9])([A-Z])"), "$1_$2");
   for (char& letter : out) letter = static_cast<char>(std::tolower(letter));
-  return out;
+  return kReservedWords.contains(' ' + out + ' ') ? out + '_' : out;
+}
+
+// By default each service's number comes from its name, so that one service's stub runs no operation of
+// another. The hash is FNV-1a, and can never change.
+uint32_t number_of(const pb::ServiceDescriptor& service) {
+  if (const uint32_t declared = service.options().GetExtension(wick::service_number)) return declared;
+  uint32_t hash = 2166136261U;
+  for (const unsigned char letter : service.full_name()) hash = (hash ^ letter) * 16777619U;
+  return 0xffff - hash % (0xffff - kFirstUsersNumber);
 }
 
 uint32_t rights_bits(const pb::MethodDescriptor& method, const wick::OperationOptions& options) {
@@ -92,18 +111,18 @@ uint32_t rights_bits(const pb::MethodDescriptor& method, const wick::OperationOp
 // Wick's own idempotent operations do no harm if they run late. That is not known of a user's.
 std::string_view resend_class(const wick::OperationOptions& options, uint32_t service) {
   if (options.durable()) return "durable";
-  if (options.idempotent() && service >= kDefaultServiceNumber) return "repeatable";
+  if (options.idempotent() && service >= kFirstUsersNumber) return "repeatable";
   return options.read_only() || options.idempotent() ? "harmless" : "never";
 }
 
 std::string service_code(const pb::ServiceDescriptor& service) {
-  const uint32_t declared = service.options().GetExtension(wick::service_number);
-  const uint32_t number = declared == 0 ? kDefaultServiceNumber : declared;
+  const uint32_t number = number_of(service);
   require(number <= 0xffff, service.full_name(), "service_number is at most 65535");
   std::string calls;
   std::string handlers;
   std::string cases;
   std::set<uint32_t> taken;
+  std::set<std::string> names;
   for (int index = 0; index < service.method_count(); ++index) {
     const pb::MethodDescriptor& method = *service.method(index);
     const wick::OperationOptions& options = method.options().GetExtension(wick::operation);
@@ -112,8 +131,10 @@ std::string service_code(const pb::ServiceDescriptor& service) {
             "give it `option (wick.operation)` with a number of its own, from 1 to 65535");
     require(!method.client_streaming() && !method.server_streaming(), method.full_name(),
             "a transaction is one request and one reply, so it cannot be a stream");
+    require(names.insert(method_name(method.name())).second, method.full_name(),
+            "in C++ it would have another operation's name");
     const auto expand = [&](std::string_view text) {
-      return fmt::format(fmt::runtime(text), fmt::arg("method", snake_case(method.name())),
+      return fmt::format(fmt::runtime(text), fmt::arg("method", method_name(method.name())),
                          fmt::arg("Method", method.name()),
                          fmt::arg("input", pb::compiler::cpp::QualifiedClassName(method.input_type())),
                          fmt::arg("output", pb::compiler::cpp::QualifiedClassName(method.output_type())),
