@@ -37,6 +37,7 @@ class FuseMount final : public Mount {
     tree.outputs.declare(outputs, mounts);
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
+    tree.output_updates.begin();
     if (isolated) tree.drafts.isolate(tree.behind);
   }
 

@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from cluster import SANITIZED, eventually, known_bug, pids_of
+from cluster import SANITIZED, eventually, pids_of
 from mounts import MountTest, shell
 
 MANY_LINKS = "mkdir many; seq 66000 | xargs ln -s -t many"
@@ -144,10 +144,16 @@ class MovedOutputs(MountTest):
             self.job(f"{script}; exit 1", "--output=out", status=1)
             self.assertEqual(shell("grep -H . *", self.b), left)
 
-    @known_bug("a job cannot put a symlink where it has removed its outputs' folder")
     def test_a_symlink_may_take_the_place_of_a_removed_folder_of_outputs(self):
-        shell("mkdir out; echo old > out/f", self.a)
-        self.job("mkdir v2; echo new > v2/f; rm -rf out; ln -s v2 out", "--output=out/f")
+        for script in ("echo new > v2/f; rm -rf out; ln -s v2 out",
+                       "rm -rf out; ln -s v2 out; echo new > out/f",
+                       "echo new > v2/f; ln -s v2 t; rm -rf out; mv t out",
+                       "rm -rf out; ln -s v2 out; rm out; mkdir out; echo new > out/f"):
+            for status, text in ((1, "old\n"), (0, "new\n")):
+                with self.subTest(script, status=status):
+                    shell("rm -rf ./*; mkdir out; echo old > out/f", self.a)
+                    self.job(f"mkdir v2; {script}; exit {status}", "--output=out/f", status=status)
+                    self.assertEqual((self.b / "out/f").read_text(), text)
 
 
 class OutageAtTheEnd(MountTest):

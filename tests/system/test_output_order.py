@@ -134,6 +134,22 @@ class OrderTest(RaceTest):
             self.end(task)
         self.assertEqual(shell("cat b c", self.b), "newnew")
 
+    def test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once(self):
+        for _, take, release in (FLOCK, MKDIR):
+            shell("rm -rf ./*; mkdir v", self.a)
+            self.job(f"{take}; n=$(ls v | wc -l); echo $n > v/{{frame}}; {release}; sleep 0.1",
+                     "--frames=1-12", "--output=v/{frame}")
+            self.assertCountEqual(map(int, shell("cat v/*", self.b).split()), range(12))
+
+    def test_they_need_not_wait_for_that(self):
+        for _, take, release in (FLOCK, MKDIR):
+            shell("rm -rf ./*; mkdir v; echo 0 > v/m", self.a)
+            tasks = [self.ready(name, f"{take}; n=$(ls v | wc -l); echo $n > v/$0; {release}", f"v/{name}")
+                     for name in "azb"]
+            for task in tasks:
+                self.end(task)
+            self.assertEqual(shell("cd v; cat m a z b", self.b), "0\n1\n2\n3\n")
+
     def test_frames_whose_imports_list_their_folder_under_a_lock_neither_wait_nor_fail(self):
         for _, take, release in (FLOCK, MKDIR):
             shell("rm -rf ./*", self.a)

@@ -2,7 +2,6 @@
 
 import subprocess
 
-from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -10,9 +9,9 @@ from test_mount_locks import Holder
 class RaceTest(MountTest):
     shape = {"workstations": 2, "processors": 2}
 
-    def start_task(self, script: str, output: str) -> "subprocess.Popen[bytes]":
+    def start_task(self, script: str, output: str, *flags: str) -> "subprocess.Popen[bytes]":
         """Starts a task that runs the script and then waits for `go`. Returns once it waits."""
-        task = self.cluster.start("run", "--cwd", self.name, "--output", output, "--", "sh", "-ec",
+        task = self.cluster.start("run", "--cwd", self.name, "--output", output, *flags, "--", "sh", "-ec",
                                   f"{script}; echo; until [ -e go ]; do sleep 0.05; done",
                                   stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.enterContext(task)
@@ -394,12 +393,9 @@ class OutputRacesTest(RaceTest):
             shell("if (set -C; : > f); then exit 1; fi; touch go", self.a)
             self.assertEqual(task.wait(), 0, make)
 
-    @known_bug("cp and mv fail on the name of a new output that a running task has made exclusively")
     def test_others_can_still_replace_it(self) -> None:
-        shell("printf other > other", self.a)
-        task = self.start_task("printf first > t; sync t; mv t f", "f")
-        try:
-            shell("cp other f; rm f; mv other f", self.a)
-        finally:
-            (self.a / "go").touch()
-            task.wait()
+        for copy in ("cp", "mv", "install"):
+            shell("rm -f ./*; printf other > other", self.a)
+            task = self.start_task("printf first > t; sync t; mv t f", "f")
+            shell(f"{copy} other f; touch go", self.a)
+            self.assertIn((task.wait(), (self.b / "f").read_text()), [(125, "other"), (0, "first")])

@@ -28,6 +28,14 @@ std::string take_name(std::string& path) {
   return name;
 }
 
+bool has_held_folder(const fs::path& path, const HeldOutputs& held) {
+  for (fs::path folder = path.parent_path(); !held.empty() && folder.has_filename();
+       folder = folder.parent_path()) {
+    if (held.contains(folder)) return true;
+  }
+  return false;
+}
+
 // With `..` after a symlink, the normal form is another path.
 std::string spelling_of(const std::string& path) { return path.contains("/../") ? path : normal_path(path); }
 
@@ -51,7 +59,7 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
     return found.entry && found.entry->kind == EntryKind::symlink;
   };
   // Most paths have no symlink, and one lookup shows that.
-  if (!path.contains("..")) {
+  if (!path.contains("..") && !has_held_folder(normal_path(path), held)) {
     Result<FollowedPath> plain = find(normal_path(path));
     if (plain) plain->spellings = {plain->path};
     if (plain ? !is_link(*plain) : plain.error().code != Code::not_directory) return plain;

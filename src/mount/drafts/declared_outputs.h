@@ -66,6 +66,8 @@ class DeclaredOutputs {
     return paths_by_name_.contains(place.name) &&
            (recognised_.contains(place.key()) || paths_.contains(place.path()));
   }
+  // Whether a draft there waits for the job's outcome, as one in a hidden directory's place must too.
+  bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
   // The place's own path, and the declared ones that were found to lead to it.
   std::vector<std::string> paths_to(const Place& place) const;
   // These two block, and fail only in an outage.
@@ -76,6 +78,9 @@ class DeclaredOutputs {
   Result<void> hide(const Place& place, std::optional<uint64_t> directory);
   bool hides(const Inode& directory, const std::string& name) const;
   bool hides_file(const Place& place) const;
+  bool hides_directory(const Place& place) const {
+    return hides(*place.parent, place.name) && !hides_file(place);
+  }
   bool hides_any_in(const Inode& directory) const;
   // Stops hiding the entry, because it is wanted after all or has been replaced.
   void show(const Place& place);

@@ -643,7 +643,7 @@ bool Drafts::is_lasting_log(const Writing& writing) const {
 }
 
 bool Drafts::is_declared(const Inode& inode) const {
-  return inode.parent && outputs_.covers({inode.parent, inode.entry.name});
+  return inode.parent && outputs_.holds({inode.parent, inode.entry.name});
 }
 
 bool Drafts::may_publish(const Inode& inode) const {

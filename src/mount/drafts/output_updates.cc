@@ -7,8 +7,11 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kCallsAtOnce = 16;
+constexpr int kLongestHoldInOwnRuns = 10;
 
 }  // namespace
+
+void OutputUpdates::begin() { began_ = tree_.loop.now(); }
 
 Result<void> OutputUpdates::guard() {
   tree_.locks.finish_unlocks();
@@ -33,6 +36,8 @@ Result<void> OutputUpdates::guard() {
   const bool is_patient = std::ranges::none_of(drafts, [&](const InodeRef& draft) {
     return tree_.output_looks.last_read(key_of(draft->target())).value_or(0) != 0;
   });
+  // A lock file outlives a holder that dies. A live holder is most likely a frame much like this one.
+  const Duration longest_hold = is_patient ? kLongestHoldInOwnRuns * (tree_.loop.now() - began_) : 0s;
   std::optional<uint64_t> last_holder;
   for (Instant deadline = kNever;;) {
     WICK_TRY(tree_.output_claims.hold_all());
@@ -44,7 +49,8 @@ Result<void> OutputUpdates::guard() {
     const std::string lock =
         busy->name.names.empty() ? "a lock" : "the lock " + quoted_name(busy->name.names.front());
     WICK_TRY(tree_.brackets.wait_for(*busy, [&](uint64_t holder) -> Result<void> {
-      if (std::exchange(last_holder, holder) != holder && !is_patient) deadline = tree_.client.deadline();
+      if (std::exchange(last_holder, holder) != holder)
+        deadline = is_patient && busy->lock ? kNever : tree_.client.deadline() + longest_hold;
       if (!may_wait_) return fail(Code::io, "it was stopped while its outputs waited for " + lock);
       if (tree_.loop.now() < deadline) return {};
       return fail(Code::version_conflict,

@@ -13,6 +13,7 @@ class OutputUpdates {
  public:
   explicit OutputUpdates(Tree& tree) : tree_(tree) {}
 
+  void begin();
   // Call it before the held drafts are named, and `OutputClaims::end` afterwards. Waits for their locks,
   // fails if one comes too late already, and gives the others their conditions. Blocks.
   Result<void> guard();
@@ -24,6 +25,7 @@ class OutputUpdates {
   Result<uint64_t> hold_chain(const Place& symlink);
 
   Tree& tree_;
+  Instant began_ = {};
   bool may_wait_ = true;
 };
 

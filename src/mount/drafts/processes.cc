@@ -85,6 +85,23 @@ pid_t Processes::parent_of(pid_t process) const {
   return static_cast<pid_t>(field(folder_->read(process, "status"), "PPid"));
 }
 
+pid_t Processes::group_of(pid_t thread) const {
+  return static_cast<pid_t>(field(folder_->read(thread, "status"), "NSpgid"));
+}
+
+pid_t Processes::script_of(pid_t thread) const {
+  const auto name_of = [&](pid_t process) {
+    const std::string status = folder_->read(process, "status");
+    return status.substr(0, status.find('\n'));
+  };
+  pid_t script = 0;
+  is_or_descends_from(parent_of(thread), [&](pid_t each) {
+    script = each;
+    return name_of(each) != name_of(parent_of(each));
+  });
+  return script;
+}
+
 bool Processes::is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const {
   for (int depth = 0; depth < kMostAncestors; ++depth, process = parent_of(process)) {
     if ((process != 0 || depth == 0) && is_wanted(process)) return true;
@@ -117,7 +134,8 @@ bool Processes::is_named(pid_t thread, std::string_view program) const {
 }
 
 bool Processes::copies_regardless(pid_t thread) const {
-  return (is_named(thread, "cp") || is_named(thread, "install")) && spares_no_target(thread);
+  return (is_named(thread, "cp") || is_named(thread, "install") || is_named(thread, "mv")) &&
+         spares_no_target(thread);
 }
 
 bool Processes::spares_no_target(pid_t thread) const {

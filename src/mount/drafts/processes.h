@@ -44,14 +44,18 @@ class Processes {
   pid_t process_of(pid_t thread) const;
   // 0 if it has none, or that is unknown.
   pid_t parent_of(pid_t process) const;
+  // Its process group, or 0 if that is unknown.
+  pid_t group_of(pid_t thread) const;
+  // Its parent, or the shell of which that is a subshell.
+  pid_t script_of(pid_t thread) const;
   bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
   // It has begun to exit, and one of its threads has yet to finish that.
   bool is_in_exit(pid_t process) const;
   bool is_named(pid_t thread, std::string_view program) const;
-  // Whether it is a `cp` or `install` that would have overwritten its target, had it found one. It must be
-  // waiting for the mount.
+  // Whether it is a `cp`, `mv` or `install` that would have overwritten its target, had it found one. It must
+  // be waiting for the mount.
   bool copies_regardless(pid_t thread) const;
   bool for_job() const { return for_job_; }
   bool is_sandbox_keeper(pid_t process) const { return for_job_ && process == 1; }

@@ -40,7 +40,10 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   dropped_lines_ = WICK_TRY(outlast_outage(
       tree_.loop, [this] { return tree_.dropped_outputs.report_dropped_lines(tree_.drafts.held_files()); }));
   if (!verdict(held)) return {};
-  WICK_TRY(publish_held());
+  if (Result<void> published = publish_held(); !published) {
+    // The folder's old outputs cannot be removed in the step that replaces it.
+    return replaces_folder_ ? fail(Code::outcome_unknown, published.error().message) : published;
+  }
   published_ = true;
   return {};
 }
@@ -94,8 +97,15 @@ Result<void> Settlement::publish_held() {
   const std::vector<InodeRef> inodes = tree_.drafts.held_files();
   // This commit decides whether the task has succeeded, so its answer is worth a long wait.
   if (!inodes.empty()) tree_.client.timeout = kPatienceWithOutputs;
-  for (const InodeRef& inode : inodes) tree_.outputs.show({inode->parent, inode->entry.name});
-  // What is still hidden has been moved from its declared path along with its directory.
+  for (const InodeRef& inode : inodes) {
+    const Place place = {inode->parent, inode->entry.name};
+    if (tree_.outputs.hides_directory(place)) {
+      replaces_folder_ = true;
+    } else {
+      tree_.outputs.show(place);
+    }
+  }
+  // What is still hidden has left its declared path along with its directory.
   WICK_TRY(tree_.outputs.remove_hidden(""));
   tree_.output_times.stamp(inodes);
   tree_.moved_inputs.settle_with(inodes);

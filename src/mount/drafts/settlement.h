@@ -24,6 +24,7 @@ class Settlement {
   Tree& tree_;
   Failures& failures_;
   bool published_ = false;
+  bool replaces_folder_ = false;
   std::string dropped_lines_;
 };
 

@@ -99,7 +99,7 @@ Result<void> remove_entry(Tree& tree, const Place& place, const NamedFile& there
     return {};
   }
   if (removal == Removal::only_directory ? WICK_TRY(has_only_hidden_entries(tree, there))
-                                         : tree.outputs.covers(place)) {
+                                         : tree.outputs.holds(place)) {
     const bool is_directory = removal == Removal::only_directory;
     tree.inodes.note_own_change(*place.parent, tree.committer.wall_time());
     return tree.outputs.hide(
@@ -153,18 +153,19 @@ DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, cons
 
 // Another task's output keeps its name reserved until that task ends, and `mv` cannot cope with a name that
 // exists but is not found. `EINVAL` says that this kind of rename cannot be had, so `mv` uses the plain one.
-Result<std::unique_ptr<Reservation>> reserve_for_rename(Tree& tree, const Place& to) {
+Result<std::unique_ptr<Reservation>> reserve_for_rename(Tree& tree, const Place& to, pid_t mover) {
   Result<std::unique_ptr<Reservation>> reserved = tree.committer.reserve(to.target());
-  if (reserved || reserved.error().code != Code::exists || !tree.outputs.covers(to)) return reserved;
+  if (reserved || reserved.error().code != Code::exists) return reserved;
+  if (!tree.outputs.covers(to) && !tree.processes.copies_regardless(mover)) return reserved;
   return fail(WICK_TRY(tree.committer.current(to.target())) ? Code::exists : Code::invalid);
 }
 
 // The servers never hear of the move, so the new name keeps its old version until the draft is published.
 Result<void> rename_draft(Tree& tree, const Place& from, const NamedFile& source, const Place& to,
-                          bool replace, bool moves_input) {
+                          bool replace, bool moves_input, pid_t mover) {
   replace = replace || tree.outputs.hides(*to.parent, to.name);
   std::unique_ptr<Reservation> reservation;
-  if (!replace) reservation = WICK_TRY(reserve_for_rename(tree, to));
+  if (!replace) reservation = WICK_TRY(reserve_for_rename(tree, to, mover));
   Writing& writing = *source.draft->writing;
   const auto remove = [&]() -> Result<void> {
     NameOptions options = {.renamed = true};
@@ -221,11 +222,13 @@ Result<void> remove_hidden_at(Tree& tree, const Place& place, const NamedFile& t
 }
 
 Result<void> rename_entry(Tree& tree, const Place& from, NamedFile& source, const Place& to,
-                          const NamedFile& replaced, bool replace) {
+                          const NamedFile& replaced, bool replace, pid_t mover) {
   NameOptions options;
   if (!replace || replaced.has_writers()) options.if_version = replace ? replaced.entry->version : 0;
   Result<Entry> moved = tree.committer.rename(from.target(), to.target(), options);
-  if (!moved && moved.error().code == Code::version_conflict && !replace) return fail(Code::exists);
+  // As in `reserve_for_rename`.
+  if (!moved && lost_race(moved.error()) && !replace)
+    return fail(tree.processes.copies_regardless(mover) ? Code::invalid : Code::exists);
   const Entry entry = WICK_TRY(std::move(moved));
   source.keep_only(entry);
   if (Writing* creator = source.draft ? source.draft->writing.get() : nullptr;
@@ -373,7 +376,7 @@ Result<void> make_directory(Tree& tree, Request& request, const Place& place, ui
 
 Result<void> make_symlink(Tree& tree, Request& request, const Place& place, const std::string& points_to) {
   return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
-    if (tree.outputs.covers(place)) return hold_symlink(tree, place, points_to);
+    if (tree.outputs.holds(place)) return hold_symlink(tree, place, points_to);
     if (InodeRef made = tree.behind.make_symlink(place, points_to)) return made;
     tree.drafts.wait_for_releases();
     Result<Entry> made = tree.committer.change(place.target(), NameChange::Symlink{points_to},
@@ -445,6 +448,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       request.answer();
       return false;
     }
+    if (flags == 0) {
+      WICK_TRY(tree.outdated_reads.check_overwrite(to, request.thread()));
+      tree.outdated_reads.forget(to, request.thread());
+    }
     tree.brackets.before_rename(from, to);
     const bool moves_input = tree.moved_inputs.is_moved_by(from, to);
     if (!moves_input && tree.behind.move(from, to, flags == 0)) {
@@ -472,7 +479,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       request.answer();
       return false;
     }
-    const bool declared = tree.outputs.covers(from) || tree.outputs.covers(to);
+    const bool declared = tree.outputs.holds(from) || tree.outputs.holds(to);
     if (declared) WICK_TRY(adopt_source(tree, from, source));
     DraftMove how = source.draft ? DraftMove::alone : DraftMove::follows_entry;
     if (source.draft && !declared) how = how_draft_moves(tree, request.thread(), source, replaced);
@@ -482,7 +489,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     std::shared_ptr<void> entered;
     if (moves_alone) {
       entered = WICK_TRY(tree.occupied.enter(directory_of(to)));
-      WICK_TRY(rename_draft(tree, from, source, to, flags == 0, moves_input));
+      WICK_TRY(rename_draft(tree, from, source, to, flags == 0, moves_input, request.thread()));
       if (replaced.has_links()) tree.inodes.lost_names().note(to, replaced.inodes.back()->entry);
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
       // The servers still have the old file, and will keep it if the draft is never published.
@@ -490,7 +497,8 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
         std::erase_if(replaced.inodes,
                       [](const InodeRef& old) { return old->being_written() && old->entry.version != 0; });
     } else {
-      WICK_TRY(replaced.end_by([&] { return rename_entry(tree, from, source, to, replaced, flags == 0); }));
+      WICK_TRY(replaced.end_by(
+          [&] { return rename_entry(tree, from, source, to, replaced, flags == 0, request.thread()); }));
     }
     tree.brackets.renamed(from, to, flags != 0);
     replaced.unlink(links);

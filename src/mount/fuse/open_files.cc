@@ -138,7 +138,16 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
       tree.processes.copies_regardless(request.thread()))
     flags = (flags & ~O_EXCL) | O_TRUNC;
   std::unique_ptr<Reservation> reservation;
-  if ((flags & O_EXCL) != 0 && !hides_entry) reservation = WICK_TRY(tree.behind.reserve(place));
+  if ((flags & O_EXCL) != 0 && !hides_entry) {
+    Result<std::unique_ptr<Reservation>> reserved = tree.behind.reserve(place);
+    // The name may be reserved for an output that another program has made.
+    if (!reserved && reserved.error().code == Code::exists &&
+        tree.processes.copies_regardless(request.thread())) {
+      flags = (flags & ~O_EXCL) | O_TRUNC;
+    } else {
+      reservation = WICK_TRY(std::move(reserved));
+    }
+  }
   std::shared_ptr<void> entered;
   if (!reservation) entered = WICK_TRY(tree.occupied.enter(directory_of(place)));
 
@@ -154,6 +163,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   if ((flags & O_TRUNC) != 0) writing.replace_any_version();
   tree.drafts.create(*inode);
   tree.moved_inputs.note_made(*inode);
+  tree.outdated_reads.forget(place, request.thread());
   tree.brackets.made(place, (flags & O_EXCL) != 0);
   if (may_read_old_bytes(flags)) tree.output_looks.watch(inode);
   tree.kernel_cache.changed(place.parent, place.name);
@@ -226,6 +236,13 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       return tree.retries.send_to(request, own);
   }
   WICK_TRY(readable);
+  std::optional<uint64_t> replaces_only;
+  if (truncates) {
+    replaces_only =
+        WICK_TRY(tree.outdated_reads.check_overwrite({inode->parent, inode->entry.name}, request.thread()));
+  } else if (needs_bytes) {
+    tree.outdated_reads.note_read(*inode, request.thread());
+  }
   const bool is_watched = needs_bytes && tree.output_looks.watch(inode);
   // Linux then drops its pages.
   if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
@@ -240,11 +257,14 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) {
     if (inode->unpublished()) inode->writing->replace_any_version();
+    if (replaces_only) inode->writing->replaces_only = replaces_only;
     if (request.see_through()) inode->writing->truncators[handle.fh] = request.thread();
     inode->agreed_size = request.see_through() ? std::optional<uint64_t>(inode->entry.size) : std::nullopt;
     tree.moved_inputs.note_made(*inode);
     tree.behind.expect_close(inode);
   }
+  if (access != Access::read)
+    tree.outdated_reads.forget({inode->parent, inode->entry.name}, request.thread());
   if (access == Access::read) let_follow(tree, request.thread(), *inode);
   if (!request.answer_with(handle)) return undo_open(tree, inode, access);
   if (access == Access::read) inode->readers.insert(handle.fh);

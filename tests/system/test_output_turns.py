@@ -1,0 +1,89 @@
+"""Declared outputs whose task passes the turn on by a stamp or an outside lock, or meets a stale lock."""
+
+import subprocess
+
+from cluster import known_bug
+from mounts import Mount, MountTest, shell
+from test_output_races import RaceTest
+
+END = "touch go; until [ -e ended ]; do sleep 0.05; done"
+
+
+class OutputTurns(RaceTest):
+    @classmethod
+    def setUpClass(cls):
+        super(MountTest, cls).setUpClass()
+        cls.cluster.configure(jobs_may_use_network=True)
+        cls.mounts = [Mount(cls.cluster, node) for node in ("w0", "w1")]
+        for mount in cls.mounts:
+            cls.addClassCleanup(mount.close)
+
+    def update_across_the_end(self, script, update, *flags, in_job=False):
+        """The updater's status and the output's text, if the task ends in the middle of the update."""
+        shell("rm -f ./*; printf old > list", self.a)
+        task = self.start_task(script, "list", *flags)
+        if in_job:
+            updater = self.cluster.start("run", "--cwd", self.name, "--", "sh", "-ec", update,
+                                         stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        else:
+            updater = subprocess.Popen(["sh", "-ec", update], cwd=self.a, stderr=subprocess.DEVNULL)
+        with updater:
+            status = task.wait()
+            (self.b / "ended").touch()
+        self.assertEqual(status, 0)
+        return updater.returncode != 0, (self.b / "list").read_text()
+
+    def test_whoever_has_read_the_old_version_cannot_undo_the_tasks(self):
+        for script, text in (("printf new > list", "new"), ("printf + >> list", "old+")):
+            for save in ("printf $t- > list", "printf $t- > t; mv t list"):
+                for in_job in (False, True):
+                    with self.subTest(script=script, save=save, in_job=in_job):
+                        found = self.update_across_the_end(f"{script}; touch stamp",
+                                                           f"t=$(cat list | cat); {END}; {save}",
+                                                           in_job=in_job)
+                        self.assertEqual(found, (True, text))
+
+    def test_nor_if_the_turn_has_passed_over_the_network(self):
+        found = self.update_across_the_end("printf new > list", f"t=$(cat list); {END}; printf $t- > list",
+                                           "--network")
+        self.assertEqual(found, (True, "new"))
+
+    def test_nor_with_a_file_that_it_opened_before_the_end(self):
+        update = f"t=$(cat list); {{ head -c 1M /dev/zero; {END}; }} | dd of=list"
+        self.assertEqual(self.update_across_the_end("printf new > list; touch stamp", update), (True, "new"))
+
+    def test_anybody_else_may_replace_it(self):
+        for update in (f"cat list; {END}; cat list", f"setsid -w cat list; {END}", f"stat list; {END}",
+                       f"cat list; {END}; (: > list) || :"):
+            found = self.update_across_the_end("printf new > list; touch stamp",
+                                               f"exec > /dev/null; {update}; printf theirs > list")
+            self.assertEqual(found, (False, "theirs"), update)
+
+    @known_bug("finding an output missing cannot be told from waiting for it")
+    def test_whoever_has_found_it_missing_cannot_undo_the_tasks(self):
+        task = self.start_task("printf new > list; touch stamp", "list")
+        text = shell("cat list || :; touch go", self.a)
+        self.assertEqual(task.wait(), 0)
+        shell("printf %s- $1 > list || :", self.a, text)
+        self.assertIn("new", (self.b / "list").read_text())
+
+    @known_bug("a stream's idle fstat of a log cannot be told from one that takes the size for an offset")
+    def test_the_size_of_a_log_under_a_lock_file_is_the_offset_of_its_next_line(self):
+        (self.a / "list").write_text("old ")
+        size = """python3 -Ic 'import os; os.write(3, b"%d" % os.fstat(3).st_size)' 3>> list"""
+        task = self.start_task(f"mkdir turn; {size}; rmdir turn", "list")
+        shell("mkdir turn; printf 'theirs ' >> list; rmdir turn; touch go", self.a)
+        self.assertNotEqual((task.wait(), (self.b / "list").read_text()), (0, "old theirs 4"))
+
+    @known_bug("a retry that trusts a stamp succeeds without the lines that were dropped")
+    def test_a_retry_that_trusts_its_stamp_has_all_its_lines_or_fails(self):
+        script = "[ -e stamp ] || { echo first >> log; touch stamp; exit 1; }; echo second >> log"
+        status = self.job(script, "--output=log", "--retries=1", status=None).returncode
+        self.assertTrue(status == 125 or "first" in (self.b / "log").read_text())
+
+    def test_a_stale_lock_file_fails_the_task_and_keeps_its_bytes(self):
+        (self.a / "list").write_text("old")
+        task = self.start_task("mkdir turn; printf new > list; rmdir turn", "list")
+        shell("mkdir turn; cat list; touch go", self.a)
+        self.assertEqual((task.wait(300), (self.b / "list").read_text()), (125, "old"))
+        self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/list"))
