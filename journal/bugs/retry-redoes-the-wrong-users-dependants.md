@@ -8,6 +8,6 @@
 
 **Fix.** The call carries the caller's run pass.
 
-**Cost.** An older client that is no administrator is refused `--dependants`, and told to upgrade.
+**Cost.** A call without a pass still means the owner's dependants. Refusing it broke workstations that are one release behind.
 
 **Test.** `tests/run/retries_test.cc`

@@ -1,6 +1,7 @@
 // What a retry queues, and what is reported after one.
 #include <gtest/gtest.h>
 
+#include "protocol/run.wick.h"
 #include "run/studio.h"
 
 namespace wick::test {
@@ -40,6 +41,14 @@ TEST(Retries, DependantsAreTheCallersAndNotTheOwners) {
     EXPECT_EQ(studio.status_of(hers) + studio.status_of(his), 0);
     EXPECT_EQ(studio.history(hers).size(), 1);
     EXPECT_EQ(studio.history(his).size(), 2);
+
+    proto::JobChange of_last_release;
+    of_last_release.set_action(proto::JobChange::REDO);
+    of_last_release.set_dependants(true);
+    must(proto::RunStub(studio.cluster.client().session.kernel())
+             .change(render, of_last_release, {studio.now() + 30s}));
+    EXPECT_EQ(studio.status_of(hers), 0);
+    EXPECT_EQ(studio.history(hers).size(), 2);
   });
 }
 

@@ -17,10 +17,11 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
   order.set_action(change.action() == proto::JobChange::REDO ? stored::Order::REDO : stored::Order::RETRY);
   order.set_frames(change.frames());
   order.set_dependants(change.dependants());
-  if (change.dependants() || !change.admin_pass().empty()) {
-    const bool everyone = !change.admin_pass().empty();
-    if (!everyone && change.run_pass().empty())
-      return fail(Code::denied, "this client does not say whose dependants to retry; upgrade it");
+  const bool everyone = !change.admin_pass().empty();
+  if (!everyone && change.run_pass().empty()) {
+    // A workstation may be one release behind, and does not then say who calls.
+    order.set_account(job.record.account());
+  } else {
     const Capability pass =
         WICK_TRY(Capability::from_wire(everyone ? change.admin_pass() : change.run_pass()));
     WICK_TRY(farm.context.session.permits().check(pass,
