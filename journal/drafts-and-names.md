@@ -21,3 +21,15 @@ renames or removes the file.
 | Publish a log at its own `ftruncate` | Not built. Programs empty a file that they opened with `a+` and then write it again, and readers would see it empty |
 
 **A wrong guess.** The first test for jobs waited for the error of a refused `close`. An isolated job is told that its close succeeded, and then fails and prints no more.
+
+**What the first build got wrong.** An independent check of the fix found five regressions. Each has a test in `tests/system/open_files.py`.
+
+| Mistake | Result | Now |
+| --- | --- | --- |
+| Lookups passed over a `>` whose name had been freed, or that had been closed | It later replaced what its own mount had saved there | It stands for the name then, and a removal or replacement on its mount always ends it |
+| Only the writer's child counted as the writer | `system("mv tmp final")` put the temporary's stale bytes in place | Any descendant counts, and an empty version replaces nothing |
+| Any close published a lone `ftruncate` beside another opener | Closing a copy of the descriptor published an empty file | Only that handle's release does |
+| A rename over a file with a writer published the draft | A killed writer left half a file | The old file's writers keep the name until the draft is saved |
+
+A synced rewrite is refused if another machine has renamed a new file over it, where it used to replace that file. The entry does not tell this from a rename away followed by a new file,
+and the refusal keeps both sides' bytes.

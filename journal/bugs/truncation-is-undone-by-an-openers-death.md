@@ -6,8 +6,7 @@
 
 **Cause.** The truncation waited in the draft that it shared with the opener, whose death made that unfinished.
 
-**Fix.** As for [an open log](truncating-an-open-log-erases-later-lines.md). The `truncate` command uses a descriptor, so a close
-also publishes a lone `ftruncate` if others have the file open.
+**Fix.** As for [an open log](truncating-an-open-log-erases-later-lines.md). The `truncate` command uses a descriptor, so its release also publishes a lone `ftruncate` if others have the file open.
 
 **Cost.** None.
 

@@ -157,13 +157,55 @@ class OpenFilesCases(MountTest):
 
     def test_a_draft_hides_no_change_of_its_name(self):
         for way, change in (("r+b", "mv f g; printf new > f"), ("wb", "mv f g; printf new > f"),
-                            ("r+b", "printf new > f"), ("r+b", "rm f"), ("wb", "mv f g")):
+                            ("r+b", "printf new > f"), ("r+b", "rm f")):
             shell("rm -f *; printf old > f", self.b)
             self.do(f"|f = open('f', '{way}', 0); f.write(b'X')")
             shell(change, self.b)
             self.assertEqual(self.sees("sorted(os.listdir())"), str(sorted(os.listdir(self.b))), change)
             self.assertEqual(self.sees("open('f').read()"), "new" if "new" in change else "ENOENT", change)
             (self.do if way == "wb" else self.check_refused)("|f.close()")
+
+    def test_a_rewrite_whose_name_was_freed_undoes_no_later_change(self):
+        for change, left in (("printf later >> f", {"f": "new later"}), ("rm f", {}),
+                             ("printf later > t; mv t f", {"f": "later"}), ("mv f h", {"h": "new "})):
+            shell("rm -f *; printf old > f", self.b)
+            self.do("|f = open('f', 'wb', 0); f.write(b'new ')")
+            shell("mv f g", self.b)
+            self.do(f"sh({change!r})", "|f.close()")
+            self.check(g="old", **left)
+
+    def test_nor_does_one_that_has_been_closed_while_a_child_keeps_it(self):
+        shell("printf old > f", self.b)
+        self.do("|f = open('f', 'wb', 0); f.write(b'new ')",
+                "|import subprocess; child = subprocess.Popen('cat', stdin=-1, pass_fds=[f.fileno()])")
+        shell("printf theirs > t; mv t f", self.b)
+        self.do("|f.close()", "sh('printf later >> f')", "|child.communicate()")
+        self.check(f="new later")
+
+    def test_a_rename_before_the_close_leaves_the_good_version_until_then(self):
+        for left, before, rename in (("stale", "pass", "|os.system('mv tmp f; true')"),
+                                     ("", "pass", "os.rename('tmp', 'f')"),
+                                     ("", "idle = open('f', 'r+')", "|os.rename('tmp', 'f')")):
+            with self.subTest(rename):
+                self.new_driver()
+                shell(f"printf good > f; printf '{left}' > tmp", self.b)
+                self.do(before, "|f = open('tmp', 'wb', 0); f.write(b'half')", rename, KILL)
+                self.check(f="good")
+
+    def test_the_writer_of_a_file_that_is_replaced_in_that_way_closes_as_usual(self):
+        for way in ("r+b", "wb"):
+            shell("printf old > f", self.b)
+            self.do(f"old = open('f', '{way}', 0); old.write(b'X')",
+                    "|f = open('tmp', 'wb', 0); f.write(b'new'); os.rename('tmp', 'f'); f.close()")
+            self.check(f="new")
+            self.do("old.close()")
+            self.check(f="new")
+
+    def test_an_idle_opener_does_not_make_a_killed_writers_truncation_count(self):
+        shell("printf good > f", self.b)
+        self.do("idle = open('f', 'r+')",
+                "|f = open('f', 'r+b', 0); f.truncate(0); os.close(os.dup(f.fileno())); f.write(b'x')", KILL)
+        self.check(f="good")
 
     def test_a_draft_shows_again_once_its_file_is_back(self):
         shell("printf old > f", self.b)

@@ -35,9 +35,6 @@ bool is_closed_by_writers(const InodeRef& inode) {
   return writing && is_sound() && !writing->writers.any_keeps_it() && is_sound();
 }
 
-// `truncate` opens the file for its one call, and must not wait for programs that merely have it open too.
-bool is_resized_beside_others(const Writing& writing) { return writing.only_resized && writing.handles > 1; }
-
 // Those who still have it open read the draft, unless a saved file holds the same bytes. A writer may have
 // opened it while it was being saved.
 void drop_if_saved(Inode& inode) {
@@ -196,7 +193,8 @@ Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
     writing.draft = Files(client_).draft(writing.has_saved_bytes ? &base : nullptr);
   }
   writing.upload.reset();
-  writing.close_covered = writing.only_resized = false;
+  writing.close_covered = false;
+  writing.resized_by = 0;
   writing.failed_close.reset();
   if (writing.is(DraftState::saved)) writing.writers.forget_changes();
   writing.writers.changed_by(thread);
@@ -286,7 +284,7 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   note_returned_opens(inode, handle, thread);
   const bool was_saved = writing.is(DraftState::saved);
   Draft* draft = WICK_TRY(begin_change(inode, thread));
-  writing.only_resized = was_saved && handle != 0 && (handle & kTruncatingHandle) == 0;
+  if (was_saved && (handle & kTruncatingHandle) == 0) writing.resized_by = handle;
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.edits.reset();
@@ -358,7 +356,8 @@ void Drafts::recalled(const std::weak_ptr<Inode>& file) {
   const InodeRef kept = file.lock();
   if (!kept) return;
   sequels_.hurry();
-  released_.wait_for([&] { return !kept->writing || !kept->writing->closing; });
+  released_.wait_for(
+      [&] { return !kept->writing || !(kept->writing->closing || kept->writing->naming_resize); });
   if (kept->writing) kept->writing->passed_over = true;
 }
 
@@ -487,7 +486,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     if (behind_ != nullptr && !may_publish(inode)) return {};
     WICK_TRY(wait_for_append(inode, client_.deadline()));
     if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode) &&
-        !writing->appender && !is_resized_beside_others(*writing)) {
+        !writing->appender && (writing->resized_by == 0 || writing->handles == 1)) {
       writing->close_covered = true;
       publisher_.stamp(inode, publisher_.wall_time());
       return {};
@@ -517,7 +516,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
 Result<void> Drafts::save_closed(Inode& inode) {
   Writing& writing = *inode.writing;
   writing.heed_lost_lock();
-  if (writing.writers.is_log() || !writing.draft || writing.lost_lock || is_resized_beside_others(writing))
+  if (writing.writers.is_log() || !writing.draft || writing.lost_lock)
     return finish(inode, is_lasting_log(writing));
   // Only a close can tell the writer that the name has changed, or a lock been lost, since an earlier one.
   if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending)) {
@@ -568,6 +567,18 @@ void Drafts::uncover_closes(const Capability& directory, std::string_view name) 
     released_.wait_for([&] { return !inode->writing || !inode->writing->closing; });
     return Result<void>();
   });
+}
+
+void Drafts::publish_resize(Inode& inode, uint64_t handle) {
+  const std::shared_ptr<Writing> writing = inode.writing;
+  const auto is_due = [&] { return writing->resized_by == handle && writing->is(DraftState::pending); };
+  if (!writing || writing->handles < 2 || !is_due()) return;
+  writing->naming_resize = true;
+  const auto turn = take_turn(loop_, inode);
+  if (const Result<void> named = is_due() ? finish(inode, true) : Result<void>(); !named)
+    failures_.lose_change(named.error());
+  writing->naming_resize = false;
+  released_.notify_all();
 }
 
 Result<void> Drafts::release(Inode& inode) {

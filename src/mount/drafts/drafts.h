@@ -84,6 +84,9 @@ class Drafts {
   Result<void> sync_under_lock(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
+  // Call it before each release. `truncate` opens a file for its one call, which must not wait for programs
+  // that merely have the file open too.
+  void publish_resize(Inode& inode, uint64_t handle);
 
   // The inode's turn, at a moment when no append is half done. For a save. Blocks.
   Result<Semaphore::Held> take_turn_to_save(Inode& inode);

@@ -37,6 +37,8 @@ Footing footing_on(const std::optional<Entry>& current, const Inode& inode) {
 bool is_ahead_of(const std::optional<Entry>& current, const Inode& inode) {
   const Writing& writing = *inode.writing;
   if (current && writing.pending_version && writing.pending_version->is_ours(*current)) return true;
+  // It will take the name in any case, so only another file goes before it, and only until its close.
+  if (writing.takes_name() && (!current || writing.close_covered)) return true;
   if (inode.entry.version != 0 && !is_version_of(current, inode.entry)) return false;
   const Footing footing = footing_on(current, inode);
   // A lookup has a log merged first.

@@ -509,6 +509,14 @@ void Publisher::mark_saved(Inode& inode) {
   if (inode.parent) committer_.note_saved(inode.parent->entry.capability, inode.entry);
   if (const InodeRef next = writing.continued_by.lock(); next && next->unpublished())
     next->writing->go_on_from(inode.entry, next->entry);
+  for (const std::weak_ptr<Inode>& each : std::exchange(writing.to_replace, {})) {
+    const InodeRef old = each.lock();
+    if (!old || !old->writing || old->parent != inode.parent || old->entry.name != inode.entry.name) continue;
+    // One whose save has begun finds out by itself.
+    const bool is_at_rest = old->writing->handles > 0 && !old->writing->closing &&
+                            !old->writing->pending_version && (!old->turn || old->turn->try_acquire());
+    if (is_at_rest) Inodes::unlink(*old);
+  }
   inode.mode_set = false;
   // Lookups must not give the old number, which may now be another file's.
   if ((writing.handles == 0 || writing.closing) && inode.is_renumbered()) inode.superseded = true;

@@ -217,14 +217,14 @@ std::vector<pid_t> Writers::processes() const {
 bool Writers::may_include(pid_t thread) const {
   if (thread == 0) return true;
   const pid_t process = processes_.process_of(thread);
-  return includes(process) || includes(processes_.parent_of(process));
+  return processes_.is_or_descends_from(process, [&](pid_t each) { return includes(each); });
 }
 
 bool Writers::may_have_changed(pid_t thread) const {
   const std::set<pid_t> known = changers();
   if (known.empty() || thread == 0) return may_include(thread);
   const pid_t process = processes_.process_of(thread);
-  return known.contains(process) || known.contains(processes_.parent_of(process));
+  return processes_.is_or_descends_from(process, [&](pid_t each) { return known.contains(each); });
 }
 
 bool Writers::includes(pid_t process) const {

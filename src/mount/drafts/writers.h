@@ -63,7 +63,7 @@ class Writers {
   bool any_keeps_it() const;
   bool is_mappable() const { return mappable_; }
   bool includes(pid_t process) const;
-  // Whether the thread's process or its parent is a writer, or may be. The second asks for one that has a
+  // Whether the thread's process or an ancestor is a writer, or may be. The second asks for one that has a
   // part in what is unsaved.
   bool may_include(pid_t thread) const;
   bool may_have_changed(pid_t thread) const;

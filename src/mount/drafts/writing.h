@@ -141,7 +141,8 @@ class Writing {
   // A writer has closed it and nothing has been written since, so a claim must hide its name until its
   // release.
   bool close_covered = false;
-  bool only_resized = false;  // Its one unsaved change is an `ftruncate`.
+  uint64_t resized_by = 0;  // The handle whose `ftruncate` is its one unsaved change.
+  bool naming_resize = false;
   // The error of a log's close, if it has been neither written nor saved since.
   std::optional<Error> failed_close;
   bool close_expected = false;        // A claim for its close was asked for when it was opened.
@@ -191,6 +192,8 @@ class Writing {
   std::unique_ptr<PendingVersion> pending_version;  // It may be older than the draft, unless `pending`.
   bool passed_over = false;  // Somebody has asked about that version, and was shown the one before it.
   bool hides_entry = false;  // The servers still have another entry at its name.
+  std::vector<std::weak_ptr<Inode>>
+      to_replace;  // That entry's writers, which keep the name until this is saved.
   // Another machine has changed its name in a way that it does not show, so lookups pass it over.
   bool overtaken = false;
   std::optional<uint64_t> replaces_only;  // Its next save must meet this version.

@@ -277,7 +277,10 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     inode->readers.erase(handle);
     inode->write_handles.erase(handle);
     Drafts::note_returned_opens(*inode, handle, 0);
-    return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, access_in(handle)); });
+    return tree.locks.release(*inode, handle, [&] {
+      tree.drafts.publish_resize(*inode, handle);
+      return release_file(tree, inode, access_in(handle));
+    });
   };
   start_even_if_fenced(raw, release, inode_at(raw, id));
 }

@@ -138,10 +138,11 @@ DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, cons
   if (writing.writers.is_log()) return DraftMove::published_first;
   const bool means_draft = writing.handles == 0 || writing.closing || writing.writers.may_include(mover) ||
                            (writing.close_covered && !writing.writers.any_keeps_it());
-  if (!means_draft) return source.entry ? DraftMove::follows_entry : DraftMove::alone;
-  // The servers must know which file has the name, if a lock or another writer's bytes hang on that.
-  if ((draft.was_locked || replaced.has_writers()) && tree.drafts.may_publish(draft))
-    return DraftMove::published_first;
+  // An empty file, as from `mktemp`, is worth no other's place.
+  const bool has_version = source.entry && (source.entry->size > 0 || replaced.inodes.empty());
+  if (!means_draft) return has_version ? DraftMove::follows_entry : DraftMove::alone;
+  // Other machines must find the locked file at its name.
+  if (draft.was_locked && tree.drafts.may_publish(draft)) return DraftMove::published_first;
   const bool is_all_new =
       writing.is_all_new() && (writing.replaces() || has_bytes_of(source.entry, draft.entry));
   // The saved version is only the empty file that `mktemp` made, or is outdated and would replace a good one.
@@ -493,9 +494,11 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       if (replaced.has_links()) tree.inodes.lost_names().note(to, replaced.inodes.back()->entry);
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
       // The servers still have the old file, and will keep it if the draft is never published.
-      if (!declared)
-        std::erase_if(replaced.inodes,
-                      [](const InodeRef& old) { return old->being_written() && old->entry.version != 0; });
+      std::erase_if(replaced.inodes, [&](const InodeRef& old) {
+        const bool stays = !declared && old->being_written() && old->entry.version != 0;
+        if (stays) source.draft->writing->to_replace.push_back(old);
+        return stays;
+      });
     } else {
       WICK_TRY(replaced.end_by(
           [&] { return rename_entry(tree, from, source, to, replaced, flags == 0, request.thread()); }));

@@ -28,6 +28,12 @@ Result<void> NamedFile::ask_servers() {
   for (const InodeRef& inode : all_) tree_.drafts.note_entry(*inode, found);
   draft = tree_.inodes.unpublished(*place_.parent, place_.name);
   if (draft) WICK_TRY(tree_.publisher.withdraw_pending(*draft));
+  // Its file has left, so it will be saved as a new one.
+  if (draft && !found && draft->entry.version != 0 && draft->writing->takes_name() &&
+      tree_.drafts.may_publish(*draft)) {
+    draft->entry.version = 0;
+    draft->writing->own_serial = Inodes::new_serial(tree_.loop);
+  }
   keep_only(found);
   return {};
 }
@@ -38,6 +44,7 @@ void NamedFile::keep_only(const std::optional<Entry>& found) {
   inodes = all_;
   // Machines that create a name at once make one file.
   std::erase_if(inodes, [&](const InodeRef& inode) {
+    if (inode == draft && inode->writing && inode->writing->takes_name()) return false;
     return inode->entry.version != 0 && !is_version_of(entry, inode->entry) &&
            !(is_declared && is_version_of(draft->entry, inode->entry));
   });
@@ -69,10 +76,14 @@ void NamedFile::unlink(HardLinks& links) const {
                                     {Code::version_conflict, "another machine has given it a second name"});
     Inodes::unlink(*inode);
   }
+  // These would bring the name back, or replace its next file.
+  for (const InodeRef& inode : all_) {
+    if (inode->unpublished() && inode->writing->takes_name()) Inodes::unlink(*inode);
+  }
   const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
   if (has_links())
     links.lost_name(place_, writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
-  for (const InodeRef& inode : inodes) {
+  for (const InodeRef& inode : all_) {
     if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
   }
 }
