@@ -20,3 +20,5 @@ sync had failed, a descriptor of a removed file, or a line of an index that was 
 | | Mark the place, and report all that have it | Chosen |
 
 The simulator's disks now keep a page cache apart from the device, so that syncs fail and bytes rot there as they do in Linux.
+`ColdFaults` draws such faults at random; `WICK_SEEDS` runs more of it. On the code of 0.3.0, 3 of its first 16 seeds fail, with copies that are
+lost or that a cold start must fetch again. It does not fail the log's syncs, and has not shown the endless giving way.

@@ -88,8 +88,12 @@ Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::
   std::vector<std::string> listed;
   for (const std::string& path : paths) listed.push_back(WICK_TRY(listed_path(folder, server, path)));
   for (const std::string& path : listed) WICK_TRY(require_unseen_by_jobs(folder, path));
-  WICK_TRY(change_list(folder, server,
-                       [&](DiskList& list) { return add_disks(loop, folder, config, listed, list); }));
+  std::map<std::string, uint64_t> ids;
+  WICK_TRY(change_list(folder, server, [&](DiskList& list) -> Result<void> {
+    WICK_TRY(add_disks(loop, folder, config, listed, list));
+    for (const std::string& path : listed) ids[path] = WICK_TRY(id_of_disk(loop, folder, config, path));
+    return {};
+  }));
   std::string trouble;
   const Result<void> awaited =
       await_storage(loop, folder, node, deadline, [&](const proto::NodeStorage& storage) {
@@ -97,7 +101,9 @@ Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::
           const DiskState* disk = find_disk(storage, path);
           trouble =
               disk == nullptr || disk->trouble().empty() ? "" : path + " is listed, but " + disk->trouble();
-          return disk != nullptr && disk->state() == DiskState::WORKING;
+          // For a second, the state may be that of the disk that was there before. 0.3.0 gives no id.
+          return disk != nullptr && disk->state() == DiskState::WORKING &&
+                 (disk->id() == 0 || disk->id() == ids[path]);
         });
       });
   return !awaited && !trouble.empty() ? fail(Code::incomplete, trouble) : unless_stopped(awaited);

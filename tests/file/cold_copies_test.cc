@@ -218,13 +218,18 @@ TEST(ColdCopies, AScrubMendsARecordThatNoRebuiltIndexWouldList) {
 }
 
 TEST(ColdCopies, TheRemainsOfErasedFilesAreNotCalledUnmendable) {
-  with_two_holders([](Racked& all) {
-    all.save_more(60, 50'000);
-    destroy(all.cluster, save(all.cluster.client(), 1000, 20 * kChunk));
-    ASSERT_TRUE(
-        becomes(all.cluster, [&] { return all.racks[0].stored(0) + all.racks[1].stored(0) < 20 * kChunk; }));
-    rebuild_indexes(all);
-    EXPECT_TRUE(scrub(all.cluster));
+  SimCluster cluster(1);
+  cluster.run([&] {
+    // The large file's root shares a volume with the small files, which is not worth compacting.
+    for (size_t index = 0; index < 40; ++index) save(cluster.client(), index, 50'000);
+    destroy(cluster, save(cluster.client(), 1000, 40 * kChunk + 100));
+    ASSERT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) < 40 * kChunk; }));
+    for (const std::string& name : cluster.names(Role::server)) {
+      cluster.on(name, [&](Client&) { must(cluster.machine(name).disk().remove("holdings-1")); });
+      cluster.restart(name);
+      cluster.wait_until_serving();
+    }
+    EXPECT_TRUE(scrub(cluster));
   });
 }
 

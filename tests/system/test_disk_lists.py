@@ -30,6 +30,15 @@ class DiskLists(ClusterTest):
         away.rename(listed)
         cluster.run("node", "start", "s0")
 
+    def test_disk_add_returns_once_the_new_disk_is_in_use(self):
+        cluster = self.begin(1)
+        bay, indexes = cluster.data("s0") / "disk0", cluster.data("s0") / "indexes-1"
+        for swap in range(3):
+            old = set(indexes.iterdir())
+            bay.rename(cluster.scratch / f"old{swap}")
+            cluster.run("disk", "add", "s0", "disk0")
+            self.assertTrue(set(indexes.iterdir()) - old)
+
     @slow
     def test_a_scrub_mends_more_copies_than_its_list_holds(self):
         cluster = self.begin(1)

@@ -121,6 +121,14 @@ Result<void> add_disks(Loop& loop, const Folder& folder, const NodeConfig& confi
   return {};
 }
 
+Result<uint64_t> id_of_disk(Loop& loop, const Folder& folder, const NodeConfig& config,
+                            const std::string& path) {
+  if (path == kOwnFolder) return 0;
+  const auto disk = WICK_TRY(open_linux_disk(loop, folder.data(config.name) / path));
+  return files::identify_disk(*disk, WICK_TRY(files::read_label(*disk)), ClusterKeys(config.cluster_secret),
+                              config.id);
+}
+
 Result<DiskSource> open_listed_disks(Loop& loop, const Folder& folder, const NodeConfig& config) {
   DiskList list = WICK_TRY(read_disk_list(folder, config.name));
   // Without its list, the server would fetch all its files into its data folder.

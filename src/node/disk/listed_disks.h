@@ -23,6 +23,10 @@ Result<std::string> listed_path(const Folder& folder, const std::string& server,
 Result<void> add_disks(Loop& loop, const Folder& folder, const NodeConfig& config,
                        std::span<const std::string> paths, DiskList& list);
 
+// The id in the label of the disk that is there now; 0 for the data folder.
+Result<uint64_t> id_of_disk(Loop& loop, const Folder& folder, const NodeConfig& config,
+                            const std::string& path);
+
 // For a server that is starting. If its data folder is empty, the disks that were within it are made again.
 Result<DiskSource> open_listed_disks(Loop& loop, const Folder& folder, const NodeConfig& config);
 
