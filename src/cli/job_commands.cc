@@ -183,14 +183,18 @@ Result<void> retry_command(Command& command) {
     request.frames = frames.value_or("");
     const uint32_t tasks = WICK_TRY(request.send(client, job));
     const bool changes_needs = request.cores || request.memory || request.time_limit;
-    if (changes_needs) command.note_change("the job's needs have been changed");
-    if (tasks > 0 || (changes_needs && WICK_TRY(Jobs(client).status(job)).finished() == 0))
+    if (tasks > 0) return print_changed(command, tasks, "retrying");
+    const Result<proto::JobStatus> status = Jobs(client).status(job);
+    // The needs of a job that has ended change only if a task is queued.
+    if (changes_needs && (!status || status->finished() == 0)) {
+      command.note_change("the job's needs have been changed, unless it had ended");
+      WICK_TRY(status);
       return print_changed(command, tasks, "retrying");
+    }
     const char* const none =
         frames && !request.failed
             ? "the job has no task with those frames that has ended"
             : "no task has failed; to run again what succeeded, name its frames, or `all`";
-    const Result<proto::JobStatus> status = Jobs(client).status(job);
     if (status && status->counts(proto::CANCELLED) > 0 && status->finished() != 0)
       return fail(Code::not_found, "nothing was queued: " + status->why());
     return fail(Code::not_found,

@@ -26,6 +26,7 @@ class Wrangling(ClusterTest):
         child = self.cluster.text("submit", "--after", parent, "--", "true")
         self.cluster.run("wait", child, status=125)
         self.assertIn(b"did not succeed", self.cluster.run("retry", child, status=1).stderr)
+        self.assertNotIn(b"changed", self.cluster.run("retry", child, "--time-limit=1s", status=1).stderr)
 
     def test_a_job_says_which_tag_or_limit_it_waits_for(self):
         self.assertIn("no limit nuke", self.cluster.error("submit", "--uses", "nuke", "--", "true"))
