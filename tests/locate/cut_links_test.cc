@@ -2,6 +2,7 @@
 
 #include "support/sim_cluster.h"
 #include "wick/files.h"
+#include "wick/names.h"
 
 namespace wick::test {
 namespace {
@@ -172,6 +173,43 @@ TEST_P(CutLinks, AndThoughTheCutsKeepChanging) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CutLinks, testing::ValuesIn(seeds(6)));
+
+TEST(CutOffLeader, DoesNotKeepASaveFromItsSuccessor) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Loop& loop = cluster.loop();
+    loop.sleep_for(10s);
+    Names names(cluster.client());
+    Capability folder;
+    std::string leader;
+    for (int count = 0; leader.empty() || leader == cluster.leader(kLocateGroup); ++count) {
+      folder = must(names.mkdir({cluster.login().root, {std::to_string(count)}})).capability;
+      leader = cluster.leader(group_of(folder.object));
+    }
+    const auto save = [&] {
+      const Instant began = loop.now();
+      const std::unique_ptr<Draft> draft = Files(cluster.client()).draft();
+      ASSERT_OK(draft->write(0, "x"));
+      const NameChange change{"file", must(draft->upload())};
+      EXPECT_OK(names.change(folder, {&change, 1}));
+      EXPECT_LT((loop.now() - began) / 1ms, 2500);
+    };
+    // The leader's verdict on the pass must run out before its own lease does.
+    for (int round = 0; round < 10; ++round) {
+      save();
+      loop.sleep_for(10s + round * 13ms);
+      for (const std::string& other : cluster.names(Role::server)) {
+        if (other == leader) continue;
+        cluster.world().cut_link(cluster.machine(leader), cluster.machine(other));
+        cluster.world().cut_link(cluster.machine(other), cluster.machine(leader));
+      }
+      Threads saves(loop);
+      for (int count = 0; count < 30; ++count, loop.sleep_for(10ms)) saves.spawn(save);
+      saves.join();
+      cluster.world().heal();
+    }
+  });
+}
 
 }  // namespace
 }  // namespace wick::test

@@ -1,6 +1,7 @@
 #include "servers/catalogue/catalogue_services.h"
 
 #include "client/leases/permits.h"
+#include "protocol/safety_times.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/placer.h"
@@ -43,8 +44,9 @@ Result<uint64_t> FileObjects::generation(uint64_t object) { return WICK_TRY(reco
 Result<void> FileObjects::verify(Call& call) {
   if (call.operation == kHoldCall) return {};
   if (call.operation == kCreateCall) {
+    // By then a leader that is cut off has stepped down.
     return busy_if_silent(context_.session.permits().check(call.capability, ObjectKind::file_pass, kWrite,
-                                                           context_.loop().now() + kPermitTime));
+                                                           context_.loop().now() + 2 * kPromise));
   }
   if (call.capability.port == group_.port() && kind_of(call.object()) == ObjectKind::directory) {
     WICK_TRY(call.server->verify(call.capability));

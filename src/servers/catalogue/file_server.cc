@@ -3,6 +3,7 @@
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "protocol/record.h"
+#include "protocol/safety_times.h"
 #include "servers/catalogue/audit.h"
 #include "servers/catalogue/catalogue_services.h"
 #include "servers/catalogue/copy_check.h"
@@ -14,6 +15,7 @@
 #include "servers/catalogue/recount.h"
 #include "servers/catalogue/third_copies.h"
 #include "servers/common/growth.h"
+#include "servers/common/silence.h"
 #include "servers/storage/compactor.h"
 #include "servers/storage/disk_bays.h"
 #include "servers/storage/drainer.h"
@@ -177,8 +179,9 @@ class HostedFiles : public FileServer, private Catalogue {
   }
 
   Result<std::string> admit(GroupId group, const Capability& file_pass, const Upload& upload) override {
-    WICK_TRY(context_.session.permits().check(file_pass, ObjectKind::file_pass, kWrite,
-                                              loop_.now() + files::kPermitTime));
+    // This leader may have been cut off and deposed, so it soon lets the caller look for its successor.
+    WICK_TRY(busy_if_silent(context_.session.permits().check(file_pass, ObjectKind::file_pass, kWrite,
+                                                             loop_.now() + 2 * kPromise)));
     proto::UploadProof proof;
     if (!proof.ParseFromString(upload.proof)) return fail(Code::invalid, "the upload's proof is malformed");
     return WICK_TRY(groups_.at(group - kFirstNameGroup)->carrier.admit(proof, upload.bulk))
