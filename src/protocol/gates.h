@@ -23,6 +23,8 @@ enum class Gate : ProtocolVersion {
   outputs_with_journals = 5,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
+  // Servers ask each other about link sets, to check and mend them.
+  link_mending = 5,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/gates.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/mending_service.h"
 #include "servers/directory/reading.h"
@@ -17,7 +18,8 @@ constexpr int kCensusPage = 4096;
 Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const std::string& name,
                                   const stored::Entry& entry) {
   // Only a recovery can part an entry from its member.
-  if (entry.has_link() && names.context().replicas.era() != 0) {
+  const Replicas& replicas = names.context().replicas;
+  if (entry.has_link() && replicas.era() != 0 && is_open(Gate::link_mending, replicas.version())) {
     stored::Link placed = entry.link();
     placed.set_directory(directory);
     placed.set_name(name);
