@@ -19,6 +19,7 @@ since linkers and editors remove and remake files all day, and a status that is 
 Hard links come last, and the latest removal first, because the first name to return gives the others its mode and time.
 
 **What failed.** At first every directory that was left behind gave status 1. So whoever followed the advice, and restored the
-earlier directory, could never get 0. Later directories than the one that has the name now get only a line.
+earlier directory, could never get 0. And an exact undoing of `rm -r project` failed if `build` had been remade that day. So a
+name that is as it was when its parent went, or has what was restored before, now gets only a line.
 
 `tests/directory/restoring_test.cc` compares the tree, the status and the names that are reported with a model, over 240 restores.

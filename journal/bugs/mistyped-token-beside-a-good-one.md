@@ -11,6 +11,8 @@
 variable that the command sets. Unclosed and misspelled tokens count too. Tokens are refused in `--env`, `--cwd` and
 `--root`.
 
+**Wrong guesses.** The first rule also refused Perl's `$ENV{WICK_FRAME}`, `${FRAME:-1}`, and a function's parameters.
+
 **Cost.** A program's own token, such as `{frame_number}`, must come from a script or an exported variable.
 
 **Test.** `Frames.AGoodTokenExcusesNoMistypedOne`, and `Reports` in `tests/system/test_job_output.py`.

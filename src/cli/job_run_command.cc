@@ -160,7 +160,9 @@ Result<void> Foreground::run() {
 
   JobResult result = WICK_TRY(follow(process, input, deadline));
   input.leave_at(input_read_);
-  const bool interrupted = result.cause == proto::Ending::KILLED || result.cause == proto::Ending::SIGNALLED;
+  // A frame that had failed before the signal decides the result, but a script must still stop.
+  const bool interrupted = (!request_.options.frames.empty() && result.status != 0) ||
+                           result.cause == proto::Ending::KILLED || result.cause == proto::Ending::SIGNALLED;
   if (signalled_ != 0 && interrupted) {
     result.status = kSignalled + signalled_;
     result.reason = result.unfinished;

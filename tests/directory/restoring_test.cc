@@ -55,6 +55,7 @@ class Model {
     const bool whole =
         random_() % 2 == 0 || (place.thing() == nullptr && place.parent->removed[place.name].empty());
     left_ = {};
+    revived_.clear();
     whole ? restore_below(things_.front(), "") : restore(*place.parent, place.name, place.name);
     if (!whole && place.thing() != nullptr) restore_below(*place.thing(), "");
 
@@ -128,22 +129,18 @@ class Model {
   }
 
   void restore(Thing& parent, const std::string& name, const std::string& path) {
-    bool left_directory = false;
-    std::set<const Thing*> seen;
+    const bool is_settled =
+        revived_.contains(&parent) ||
+        (parent.names.contains(name) && std::ranges::count(parent.removed[name], parent.names.at(name)) > 0);
     for (Thing* thing : std::views::reverse(parent.removed[name])) {
-      if (!seen.insert(thing).second) continue;
-      const bool can_return = thing->is_removed || !thing->is_directory();
-      if (can_return && parent.names.try_emplace(name, thing).second) thing->is_removed = false;
-      if (parent.names.contains(name) && parent.names.at(name) == thing) {
-        // Whoever has put an earlier directory there is only reminded of the later ones.
-        if (thing->is_directory() && std::exchange(left_directory, false)) left_.remarks.insert(path);
-      } else if (!thing->is_directory()) {
-        left_.remarks.insert(path);
-      } else {
-        left_directory |= can_return;
+      if (thing->is_directory() && !thing->is_removed) continue;
+      if (parent.names.try_emplace(name, thing).second) {
+        thing->is_removed = false;
+        revived_.insert(thing);
       }
+      if (parent.names.at(name) != thing)
+        (thing->is_directory() && !is_settled ? left_.directories : left_.remarks).insert(path);
     }
-    if (left_directory) left_.directories.insert(path);
   }
 
   void restore_below(Thing& directory, const std::string& path) {
@@ -173,6 +170,7 @@ class Model {
   std::string top_;
   std::mt19937_64 random_;
   std::deque<Thing> things_{Thing{EntryKind::directory}};
+  std::set<const Thing*> revived_;
   Left left_;
 };
 

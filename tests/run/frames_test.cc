@@ -73,8 +73,11 @@ TEST(Frames, AGoodTokenExcusesNoMistypedOne) {
                            "{frame)", "${frame}", "${FRAME}", "frame=1 {frame.04}", "--thread 2 ${frame}"})
     EXPECT_CODE(check(slip), Code::invalid) << slip;
   for (const char* code :
-       {"{frames++}", "{frames += $1}", "frame_rate = 24; print(f'{frame_rate}')", "{farm}", "{fname}",
-        "%{frame_num}", ". ./shot; echo ${FRAME_RATE}", "while read -r frame; do ${frame}; done"})
+       {"$ENV{WICK_FRAME}", "${FRAME:-$WICK_FRAME}", ": ${frame:=$WICK_FRAME}; echo ${frame}",
+        "sh -c 'frame={frame}; echo ${frame}'", "def show(frame_no): print(f'{frame_no}')",
+        "start_frame, step = {frame}, 1; print(f'{start_frame}')", "{frames++}", "{frames += $1}",
+        "frame_rate = 24; print(f'{frame_rate}')", "{farm}", "{fname}", "%{frame_num}",
+        ". ./shot; echo ${FRAME_RATE}", "while read -r frame; do ${frame}; done"})
     EXPECT_TRUE(check(code)) << code;
 }
 

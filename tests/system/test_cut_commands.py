@@ -9,7 +9,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from cluster import ClusterTest
+from cluster import ClusterTest, known_bug
 
 import wick
 
@@ -99,6 +99,23 @@ class Cuts(ClusterTest):
                 if claim == "nothing":
                     break
         self.assertTrue(self.logs_in(login))
+
+    @known_bug("a fleet whose ticket was lost must be expelled before it is made again")
+    def test_a_second_try_gives_a_fleet_its_ticket(self):
+        words = ["ticket", "processor", "--fleet", "lost", "lost"]
+        for count in itertools.count(1):
+            if self.cut("full", count, words) != "nothing":
+                break
+        self.cluster.run(*words)
+
+    @known_bug("a join that has used up its ticket needs a new one")
+    def test_a_second_try_finishes_a_join(self):
+        self.cluster.run("ticket", "processor", "late", "late.ticket")
+        words = ["join", "late.ticket", "--no-start", "--address", "127.0.9.78:17178", "--dir", "late"]
+        for count in itertools.count(1):
+            if self.cut("full", count, words) != "nothing":
+                break
+        self.cluster.run(*words)
 
     def test_server_groups(self):
         def groups():

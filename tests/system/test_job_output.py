@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 import wick
 
@@ -119,3 +119,15 @@ class Reports(ClusterTest):
         script = "echo x > /tmp/scratch; head -c 17000000 /dev/zero"
         reason = wick.connect(dir=self.cluster.dir).submit(["sh", "-c", script]).wait().reason
         self.assertRegex(reason, "/tmp/scratch.*is cut")
+
+    def test_a_signal_ends_the_command_though_a_frame_has_failed(self):
+        words = ["--frames", "1-2", "--max-running", 1, "sh", "-c", "test {frame} = 2 && echo && sleep 1000"]
+        with self.cluster.start("run", *words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as run:
+            run.stdout.readline()
+            run.terminate()
+            self.assertEqual(run.wait(), -signal.SIGTERM)
+
+    @known_bug("a submitted job gets no standard input")
+    def test_a_submitted_script_runs(self):
+        job = self.cluster.text("submit", "sh", input=b"echo ran")
+        self.assertEqual(self.cluster.text("wait", job), "ran")

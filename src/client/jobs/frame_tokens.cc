@@ -59,6 +59,7 @@ std::string_view leading_name(std::string_view text) {
 // doubled.
 bool resembles_frame(std::string name) {
   constexpr std::string_view kSortedLetters = "aefmr";
+  if (name == "wick_frame") return false;
   if (name.starts_with("frame") || name.ends_with("_frame")) return true;
   if (!name.starts_with('f') || name == "farm" || name.size() > kSortedLetters.size() + 1) return false;
   name.erase(std::unique(name.begin(), name.end()), name.end());
@@ -111,15 +112,18 @@ std::string name_in(const Token& token) {
   return std::string(leading_name(token.text.substr(token.text.find_first_not_of("{ "))));
 }
 
-// Whether a script gives the name a value. An option such as `--frame=1` does not.
+// Whether a script gives the name a value, perhaps as a parameter or in a tuple. An option such as
+// `--frame=1` does not.
 bool assigns(std::string_view script, std::string_view name) {
+  if (script.contains(fmt::format("${{{}:=", name))) return true;
   for (size_t at = 0; (at = script.find(name, at)) != std::string_view::npos; ++at) {
-    if (at > 0 && !std::string_view(" \t\n;&|(,").contains(script[at - 1])) continue;
+    if (at > 0 && !std::string_view(" \t\n;&|(,'\"`").contains(script[at - 1])) continue;
     if (leading_name(script.substr(at)) != name) continue;
     const std::string_view after = script.substr(at + name.size());
     std::string_view statement = script.substr(0, at);
     statement.remove_prefix(statement.find_last_of(";\n") + 1);
-    if (after.starts_with('=') || after.starts_with(" =") || statement.contains("for ") ||
+    const bool is_in_list = after.starts_with(',') || after.starts_with(')') || after.starts_with(':');
+    if (after.starts_with('=') || after.starts_with(" =") || is_in_list || statement.contains("for ") ||
         statement.contains("read "))
       return true;
   }
@@ -176,7 +180,9 @@ Result<void> check_argument(const FramedCommand& command, std::string_view argum
     if (token.kind != Kind::shell_variable || is_assigned(command, token)) continue;
     // A file that the script reads may set a variable such as FRAME_RATE.
     const std::string name = name_in(token);
-    const bool is_slip = lower_case(name) == "frame" || (has_known_name(token) && name == lower_case(name));
+    const bool has_default = token.text.find_first_of("-=+?") != std::string_view::npos;
+    const bool is_slip =
+        !has_default && (lower_case(name) == "frame" || (has_known_name(token) && name == lower_case(name)));
     if (is_slip || (!has_good_token && lower_case(name).starts_with("frame"))) {
       return fail(Code::invalid, fmt::format("${} is a shell variable that nothing sets; write {{frame}} or "
                                              "$WICK_FRAME",

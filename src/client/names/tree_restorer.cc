@@ -1,5 +1,5 @@
 // `restore -r`: each free name gets back what was last removed from it, and whatever else was removed is
-// named. A directory that is left behind fails the operation, since all that was in it is left too.
+// named. A directory that is left behind, and may be the one that was meant, fails the operation.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -70,7 +70,8 @@ class TreeRestorer {
     Capability parent;
     std::string path;
     PastVersion past;
-    bool is_declined = false;  // Somebody has restored an earlier directory of that name.
+    // The name is as it was when its parent went, or has what somebody has restored before.
+    bool is_settled = false;
   };
 
   // Renaming a directory over another removes that one.
@@ -140,6 +141,7 @@ class TreeRestorer {
     std::ranges::stable_partition(candidates, [](const PastVersion* past) { return !past->moved; });
 
     std::optional<std::string> holder;
+    bool is_back = false;
     std::set<std::string> seen;
     std::vector<uint64_t> left_files;
     std::vector<LeftDirectory> left_directories;
@@ -148,14 +150,14 @@ class TreeRestorer {
       if (!seen.insert(identity).second) continue;
       // A directory has one home, so bringing back one that was moved would take it from its later name.
       const bool may_return = name.is_top || !past->moved || !past->entry.home;
-      if (!holder && may_return) holder = WICK_TRY(offer(name, *past));
-      if (holder == identity && past->entry.home) {
-        for (LeftDirectory& later : left_directories) later.is_declined = true;
-      }
+      if (!holder && may_return) holder = WICK_TRY(offer(name, *past, is_back));
       if (holder == identity || (!holder && may_return)) continue;
       if (past->entry.home) left_directories.push_back({name.directory, name.path, *past});
       if (!past->entry.home && !past->moved) left_files.push_back(past->entry.version);
     }
+    const bool is_settled =
+        revived_.contains(name.directory.object) || (holder && !is_back && seen.contains(*holder));
+    for (LeftDirectory& left : left_directories) left.is_settled = is_settled;
     left_.insert(left_.end(), left_directories.begin(), left_directories.end());
     if (left_files.empty()) return {};
     const size_t more = left_files.size() - 1;
@@ -170,12 +172,14 @@ class TreeRestorer {
   }
 
   // Brings the entry back if its name is free. Returns the identity of what has the name afterwards.
-  Result<std::optional<std::string>> offer(const Name& name, const PastVersion& past) {
+  Result<std::optional<std::string>> offer(const Name& name, const PastVersion& past, bool& is_back) {
     const Capability& directory = name.directory;
     const Entry& entry = past.entry;
     const auto result = put_back(directory, entry);
     if (result) {
       ++restored_;
+      is_back = true;
+      if (entry.home) revived_.insert(entry.capability.object);
       if (!is_recent(past))
         say(name.path, "it is back, but may have gone earlier: the servers were down, or a clock is wrong");
       return identity_of(entry);
@@ -208,7 +212,7 @@ class TreeRestorer {
     if (alive || alive.error().code == Code::bad_capability) return {};
     if (alive.error().code != Code::not_found) return progress_.pass_over(left.path, alive.error());
     const uint64_t version = left.past.entry.version;
-    if (left.past.moved || left.is_declined) {
+    if (left.past.moved || left.is_settled) {
       say(left.path, fmt::format("its history keeps the removed directory v{}", version));
       return {};
     }
@@ -235,6 +239,7 @@ class TreeRestorer {
   const TreeProgress::Report& remark_;
   std::vector<Name> hard_links_;
   std::vector<LeftDirectory> left_;
+  std::set<uint64_t> revived_;
   uint64_t restored_ = 0;
 };
 
