@@ -61,6 +61,12 @@ class PathsTest(MountTest):
         shutil.rmtree(self.a / "shot/assets", ignore_errors=True)
         self.assertEqual(shell("find assets", self.b), before)
 
+    @known_bug("a walk that starts a process for each name empties the directory behind a link")
+    def test_so_does_one_that_starts_a_process_for_each_name(self):
+        before = self.link_assets()
+        shell("find shot/assets -depth -exec rm -d {} ';' || true", self.a)
+        self.assertEqual(shell("find assets", self.b), before)
+
     def test_files_that_are_being_written_there_go_on(self):
         shell("mkdir lib; echo a > lib/log; echo kept > lib/other", self.a)
         self.cluster.run("ln", f"{self.name}/lib", f"{self.name}/link")
