@@ -8,6 +8,7 @@
 
 **Fix.** `ls -l`, `ls --json` and Python's `lookup` and `list` ask each directory, as `wick stat` and the mount do.
 
-**Cost.** One call for each directory that is listed, 32 at a time. Such a listing waits while the group of one of them is down.
+**Cost.** One call for each directory that is listed, 32 at a time. If the group of one of them is down, the listing waits 3 s, and gives that
+time as `?`, `null` or `None`. At first it failed, which an independent check of the fix found to take nearly every folder of folders.
 
 **Test.** `test_listings_and_lookups_give_the_time_that_a_mount_gives` in `tests/system/test_folder_times.py`.

@@ -209,7 +209,11 @@ void bind_entry(py::module_& module) {
       .def_property_readonly("kind", [](const Entry& self) { return kind_name(self.kind); })
       .def_readonly("size", &Entry::size)
       .def_readonly("mode", &Entry::mode)
-      .def_readonly("modified_ns", &Entry::modified)
+      .def_property_readonly("modified_ns",
+                             [](const Entry& self) {
+                               return self.modified == kUnknownTime ? std::nullopt
+                                                                    : std::optional(self.modified);
+                             })
       .def_readonly("sealed", &Entry::sealed)
       .def_readonly("end_unseen", &Entry::end_unseen)
       .def_property_readonly("points_to",

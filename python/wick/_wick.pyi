@@ -30,7 +30,7 @@ class Entry:
     kind: str
     size: int
     mode: int
-    modified_ns: int
+    modified_ns: int | None  # None for a directory whose servers do not answer.
     sealed: bool
     end_unseen: bool
     points_to: str | None

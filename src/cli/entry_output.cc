@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "client/names/own_times.h"
+
 namespace wick::cli {
 namespace {
 
@@ -18,6 +20,7 @@ std::string mode_text(const Entry& entry) {
 }  // namespace
 
 std::string time_text(int64_t nanoseconds) {
+  if (nanoseconds == kUnknownTime) return fmt::format("{:20}", "?");
   return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
                      fmt::gmtime(static_cast<std::time_t>(nanoseconds / 1'000'000'000)));
 }
@@ -33,6 +36,7 @@ Json entry_json(const Entry& entry) {
   } else {
     json["capability"] = entry.capability.text();
   }
+  if (entry.modified == kUnknownTime) json["modified"] = nullptr;
   if (entry.end_unseen) json["end_unseen"] = true;
   if (entry.kind == EntryKind::directory && entry.version != 0) json["home"] = entry.home;
   return json;

@@ -69,6 +69,8 @@ def local_tree(top: Path) -> Tree:
 def saved_tree(door: Python, folder: str, below: str = "") -> Tree:
     found = {}
     for entry in door.do(lambda: list(door.w.list(f"{folder}/{below}"))):
+        if entry.modified_ns is None:
+            raise Failed("unavailable", f"the listing has no time for {entry.name}")
         data = door.read(entry.capability) if entry.kind == "file" else None
         found[below + entry.name] = facts(entry.mode, entry.modified_ns, data)
         if data is None:

@@ -1,7 +1,9 @@
 """Programs cache listings by their folder's time, so every change of a name must change it."""
 
+import itertools
 import os
 
+from cluster import ClusterTest, eventually
 from mounts import MountTest, shell
 
 import wick
@@ -59,3 +61,22 @@ class FolderTimes(MountTest):
                 self.assertEqual([listed[name], shown[name], found],
                                  [(self.b / name).stat().st_mtime_ns] * 3)
         self.assertNotRegex(self.cluster.text("ls", "-l", self.name), r" 19\d\d-.*busy")
+
+
+class BesideALostGroup(ClusterTest):
+    shape = {"servers": 7}
+
+    def test_a_listing_gives_no_time_for_a_folder_that_cannot_be_reached(self):
+        with wick.connect(self.cluster.dir) as system:
+            for number in range(60):
+                system.mkdir(f"/d{number}")
+        groups = {each["name"]: set(each["members"]) for each in self.cluster.full_status()["groups"]}
+
+        def spares_only_the_root(down):
+            lost = {name for name, members in groups.items() if 2 * len(members - set(down)) <= len(members)}
+            return any(name.startswith("names") for name in lost) and not {"locate", "names-0"} & lost
+
+        choices = itertools.combinations([f"s{number}" for number in range(7)], 3)
+        self.cluster.run("node", "stop", *next(filter(spares_only_the_root, choices)))
+        eventually(lambda: {entry["modified"] is None for entry in self.cluster.json("ls", "/")} == {0, 1})
+        self.assertIn(" ? ", self.cluster.text("ls", "-l", "/"))
