@@ -99,6 +99,9 @@ class Released(ClusterTest):
     def check_opens_whole(self, name: str) -> None:
         cluster = self.unpack(name)
         expected = json.loads((cluster.dir / "expected.json").read_text())
+        # Listings of these releases gave folders outdated times. The file has what 1487993's mount showed.
+        for path, time in json.loads((RELEASED / "folder-times.json").read_text()).get(name, {}).items():
+            expected["tree"][path][5] = time
         cluster.run("up")
         cluster.run("status", "--wait", "--timeout", 120)
         w = wick.connect(cluster.dir)
