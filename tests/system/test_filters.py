@@ -66,6 +66,9 @@ class Filters(MountTest):
         files = "log a", "filter.py r", "/etc/passwd r", "/dev/shm/scratch w+", "/dev/null r"
         self.expect(b"whole\n", *(f"exec > >(exec python3 filter.py {file}); echo whole" for file in files))
 
+    def test_a_helper_that_turns_to_dev_null_is_not_waited_for(self):
+        self.expect(b"", "echo word | (read word; exec sleep 99 < /dev/null) & sleep 1")
+
     def start(self, script):
         """Returns once the job has said a line."""
         run = self.enterContext(self.cluster.start("run", "--cwd", self.name, "--grace=1m", "--", "bash",

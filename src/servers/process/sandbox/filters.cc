@@ -33,6 +33,7 @@ struct OpenFile {
   bool reads = false;
   bool writes = false;
   bool appends = false;
+  bool is_handed_on = false;  // To the next program that the process starts.
 };
 
 struct Leftover {
@@ -53,7 +54,8 @@ std::optional<OpenFile> read_open_file(const fs::path& fdinfo) {
   return OpenFile{{number_after(text, "\nmnt_id:"), number_after(text, "\nino:")},
                   is_open && (flags & O_ACCMODE) != O_WRONLY,
                   is_open && (flags & O_ACCMODE) != O_RDONLY,
-                  (flags & O_APPEND) != 0};
+                  (flags & O_APPEND) != 0,
+                  (flags & O_CLOEXEC) == 0};
 }
 
 std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
@@ -116,6 +118,7 @@ struct Probe {
     if (!copy || fstat(copy.get(), &status) != 0) return;
     is_pipe = S_ISFIFO(status.st_mode);
     is_file = !is_pipe && !S_ISSOCK(status.st_mode);
+    is_device = S_ISCHR(status.st_mode);
     if (is_file) return;
     pollfd state{copy.get(), POLLRDHUP, 0};
     has_ended = poll(&state, 1, 0) == 1;
@@ -124,6 +127,7 @@ struct Probe {
 
   bool is_pipe = false;
   bool is_file = false;  // Or anything else that nobody feeds.
+  bool is_device = false;
   bool has_ended = false;
   int unread = 0;
 };
@@ -184,7 +188,9 @@ class Census {
     if (input == files.end() || !input->second.reads) return true;
     if (name_space_.contains(input->second.id.mount))
       return input->second.writes || given().was_given_any(pid);
-    return Probe(pid, STDIN_FILENO).is_file && given().was_given_any(pid);
+    // A redirection from /dev/null is how a process says that it is no filter.
+    const Probe probe(pid, STDIN_FILENO);
+    return probe.is_file && !(probe.is_device && input->second.is_handed_on) && given().was_given_any(pid);
   }
 
   bool is_background(pid_t pid, const Input& input) {
