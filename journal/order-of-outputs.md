@@ -42,7 +42,7 @@ The first build told of intents only with a listing's first page. On the writer'
 Listings waited too at first, so that tasks which count a folder's files under a lock each got a new number. An independent check then found that ordinary renders failed.
 Python lists its script's folder at each import. With the outputs beside the script, six frames under `flock` took 25.7 s instead of 5.6, chunks of three deadlocked until
 half the frames had failed, and even `mkdir -p tmp; python3 render.py; rmdir tmp` failed the next frame. The two kinds of listing make the same calls, so only one can be
-served. Listings now show what has been published, as they did in 0.2.0. They were [later given the names](bugs/listing-under-a-lock-lacks-outputs.md), with no wait.
+served. Listings now show what has been published, as they did in 0.2.0.
 
 ## Tokens
 

@@ -6,10 +6,14 @@
 
 **Cause.** Listings showed only what had been published.
 
-**Fix.** A listing has the names of others' outputs that were written under a lock which the task holds. Only a look at one waits. Still open: a size from `fstat` of an appended log under a lock file is no offset. Failing on that call failed frames that ran bash's `echo >>`.
+**Open.** Two fixes were built and undone.
 
-**Wrong guesses.** [Making the listing wait](../order-of-outputs.md) deadlocked Python's imports. A count needs only the names.
+| Option | What happened |
+| --- | --- |
+| [The listing waits](../order-of-outputs.md) | Python's imports deadlocked |
+| The listing has the coming names, and only a look at one waits | Counts were right. But an independent check had three frames run `ls -l` under the lock. Each waited for the others' outputs, and two failed after 62 s instead of all succeeding in 2 |
 
-**Cost.** One more call for each listing under a lock, unless the folder is leased whole. `ls -l` there now waits for new outputs, as it did for those with an old version.
+A third would give such a name its attributes too, which the servers do not have yet. A size from `fstat` of an appended log under a lock file is no offset either.
+Failing on that call failed frames that ran bash's `echo >>`.
 
-**Test.** The restored `test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once` and the next, in `tests/system/test_output_order.py`
+**Test.** `test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once` in `tests/system/test_output_order.py` is expected to fail. The next one guards `ls -l`.

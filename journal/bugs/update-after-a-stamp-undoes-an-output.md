@@ -6,10 +6,9 @@
 
 **Cause.** Only locks in the name space were known to pass a turn.
 
-**Fix.** Mounts hear of every intent on an old version, and note the process groups that read it. Such a group's overwrite of a later version gets `EIO`, once. A job that can signal outside the name space takes its intent at each close. Still open: a writer that only tested for the output or found it missing, one that removes it first, and one in another script or outside a mount. A poll for the output makes the same lookups as such a test.
+**Open.** A fix was built and undone. Mounts heard of every intent on an old version, and noted the process groups that read it. Such a group's overwrite of a later version got `EIO`, once.
 
-**Wrong guesses.** Counting every read by the group for good also refused a later `make` that rebuilt the file. A read now counts only while the script that ran the reader lives.
+Counting a read for good refused a later `make`, so it counted only while the reader's script lived. An independent check then showed that a `grep -r` beside a running task failed that
+script's unrelated `cp`. With `{ ...; } > f` the script even ended with status 0, and without its bytes. A search and an update make the same calls, and searches are far more common.
 
-**Cost.** The name is not cached between the write and the commit. A script that views the old version and later means to overwrite the new one fails once.
-
-**Test.** `tests/system/test_output_turns.py`
+**Test.** `tests/system/test_output_turns.py` has the expected failures, and guards the search.

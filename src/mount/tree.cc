@@ -54,7 +54,6 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
     tell_followers(*this, inode);
   };
   committer.before_change = [this] { output_intents.catch_up(); };
-  committer.on_outdated = std::bind_front(&OutdatedReads::note_coming, &outdated_reads);
   committer.await_outputs = std::bind_front(&ComingOutputs::await, &coming_outputs);
   publisher.describe_output = std::bind_front(&OutputIntents::describe, &output_intents);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };

@@ -11,7 +11,6 @@
 #include "mount/drafts/moved_inputs.h"
 #include "mount/drafts/occupied_directories.h"
 #include "mount/drafts/open_changes.h"
-#include "mount/drafts/outdated_reads.h"
 #include "mount/drafts/output_claims.h"
 #include "mount/drafts/output_intents.h"
 #include "mount/drafts/output_times.h"
@@ -78,7 +77,6 @@ struct Tree {
   OutputTimes output_times{*this, loop};
   OutputLooks output_looks{*this, loop};
   ComingOutputs coming_outputs{*this, loop};
-  OutdatedReads outdated_reads{*this};
   OutputIntents output_intents{*this, loop};
   Brackets brackets{*this};
   OutputClaims output_claims{*this, loop};  // Its recalls use the brackets, so it goes first.

@@ -9,9 +9,9 @@ from test_mount_locks import Holder
 class RaceTest(MountTest):
     shape = {"workstations": 2, "processors": 2}
 
-    def start_task(self, script: str, output: str, *flags: str) -> "subprocess.Popen[bytes]":
+    def start_task(self, script: str, output: str) -> "subprocess.Popen[bytes]":
         """Starts a task that runs the script and then waits for `go`. Returns once it waits."""
-        task = self.cluster.start("run", "--cwd", self.name, "--output", output, *flags, "--", "sh", "-ec",
+        task = self.cluster.start("run", "--cwd", self.name, "--output", output, "--", "sh", "-ec",
                                   f"{script}; echo; until [ -e go ]; do sleep 0.05; done",
                                   stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.enterContext(task)
@@ -394,7 +394,7 @@ class OutputRacesTest(RaceTest):
             self.assertEqual(task.wait(), 0, make)
 
     def test_others_can_still_replace_it(self) -> None:
-        for copy in ("cp", "mv", "install"):
+        for copy in ("cp", "mv", "install", "cp other f; rm f; mv"):
             shell("rm -f ./*; printf other > other", self.a)
             task = self.start_task("printf first > t; sync t; mv t f", "f")
             shell(f"{copy} other f; touch go", self.a)

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
-#include "client/names/cached_directories.h"
 #include "mount/tree.h"
 #include "protocol/claim_limits.h"
 #include "protocol/directory_cache.wick.h"
@@ -33,15 +32,14 @@ Error looked_too_early(const std::string& name) {
 }  // namespace
 
 Result<bool> ComingOutputs::await(const Capability& folder, std::span<const ComingOutput> outputs) {
-  const auto has_locks = [](const ComingOutput& output) { return output.locks != std::vector{kNoLock}; };
-  if (tree_.outputs.empty() || std::ranges::none_of(outputs, has_locks)) return false;
+  if (tree_.outputs.empty()) return false;
   const std::set<uint64_t> held = tree_.brackets.held();
   const Instant deadline = tree_.client.deadline();
   bool has_waited = false;
   for (const ComingOutput& output : outputs) {
     if (has_stopped_ || tree_.drafts.failures().first()) return false;
     const std::vector<uint64_t> locks = held_among(held, output.locks);
-    if (locks.empty() || !is_anothers(output)) continue;
+    if (locks.empty() || output.claimant_mark == mark_of(claimant_of(tree_.client))) continue;
     met_.insert(locks.begin(), locks.end());
     if (WICK_TRY(is_own(folder, output.name))) {
       outdated_.emplace(folder.object, output.name);
@@ -51,39 +49,6 @@ Result<bool> ComingOutputs::await(const Capability& folder, std::span<const Comi
     }
   }
   return has_waited;
-}
-
-Result<std::set<std::string>> ComingOutputs::names_in(const Inode& folder) {
-  std::set<std::string> names;
-  const Capability directory = folder.entry.capability;
-  if (!tree_.brackets.may_hold_any() || folder.entry.sealed || tree_.claimed.includes(directory.object))
-    return names;
-  // A name that has an intent is never leased.
-  NameCache& cache = tree_.client.session.name_cache();
-  const CachedDirectory* cached = cache.known_directory_time(directory) ? cache.cached(directory) : nullptr;
-  if (cached != nullptr && cached->listable()) return names;
-  proto::FetchRequest request;
-  request.set_lists(true);
-  request.set_page_limit(1);
-  request.set_wants_coming(true);
-  request.set_claimant(claimant_of(tree_.client));
-  const proto::FetchReply reply = WICK_TRY(tree_.read([&](const Client& client) {
-    return proto::DirectoryCacheStub(client.session.kernel()).fetch(directory, request, {client.deadline()});
-  }));
-  if (reply.coming().empty()) return names;
-  const std::set<uint64_t> held = tree_.brackets.held();
-  for (const proto::FetchReply::Coming& each : reply.coming()) {
-    const ComingOutput output = {
-        each.name(), {each.locks().begin(), each.locks().end()}, each.claimant_mark()};
-    if (is_anothers(output) && !is_journal(output.name) && !held_among(held, output.locks).empty() &&
-        !WICK_TRY(is_own(directory, output.name)))
-      names.insert(output.name);
-  }
-  return names;
-}
-
-bool ComingOutputs::is_anothers(const ComingOutput& output) const {
-  return output.claimant_mark != mark_of(claimant_of(tree_.client));
 }
 
 Result<bool> ComingOutputs::is_own(const Capability& folder, const std::string& name) {

@@ -1,6 +1,5 @@
 // A task that holds a lock is not shown the old version of what another has written under it, as a declared
 // output. Its look waits for that task's end, and after the timeout it is this task that fails.
-// Its listings have those names at once, since most listers never look at them.
 //
 // Its own outputs are the exception, since the lookup of a name that it only overwrites or adds to cannot be
 // told from a look. Their versions are checked before they are published.
@@ -24,8 +23,6 @@ class ComingOutputs {
 
   // For an answer that lacks these outputs. True if it has waited, so that the answer is outdated. Blocks.
   Result<bool> await(const Capability& folder, std::span<const ComingOutput> outputs);
-  // The outputs that others have written there under a lock which this task holds. Blocks.
-  Result<std::set<std::string>> names_in(const Inode& folder);
   // The task's processes have ended.
   void stop_waiting() { has_stopped_ = true; }
   // Whether another task has been found to have an output coming under one of these locks.
@@ -48,7 +45,6 @@ class ComingOutputs {
     Moment held_at = 0;  // It has had its locks at some time since.
   };
 
-  bool is_anothers(const ComingOutput& output) const;
   Result<bool> is_own(const Capability& folder, const std::string& name);
   Result<void> await_one(const Capability& folder, const ComingOutput& output, Instant deadline);
   bool waits_under(const Waiter& waiter, std::span<const uint64_t> locks) const;

@@ -67,7 +67,6 @@ class Committer {
   std::function<void()> before_change = [] {};
   std::function<Result<bool>(const Capability&, std::span<const ComingOutput>)> await_outputs =
       [](const auto&, auto) { return false; };
-  std::function<void(const Capability&, const Entry&)> on_outdated = [](const auto&...) {};
 
  private:
   struct Lookup {

@@ -85,23 +85,6 @@ pid_t Processes::parent_of(pid_t process) const {
   return static_cast<pid_t>(field(folder_->read(process, "status"), "PPid"));
 }
 
-pid_t Processes::group_of(pid_t thread) const {
-  return static_cast<pid_t>(field(folder_->read(thread, "status"), "NSpgid"));
-}
-
-pid_t Processes::script_of(pid_t thread) const {
-  const auto name_of = [&](pid_t process) {
-    const std::string status = folder_->read(process, "status");
-    return status.substr(0, status.find('\n'));
-  };
-  pid_t script = 0;
-  is_or_descends_from(parent_of(thread), [&](pid_t each) {
-    script = each;
-    return name_of(each) != name_of(parent_of(each));
-  });
-  return script;
-}
-
 bool Processes::is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const {
   for (int depth = 0; depth < kMostAncestors; ++depth, process = parent_of(process)) {
     if ((process != 0 || depth == 0) && is_wanted(process)) return true;

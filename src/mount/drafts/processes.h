@@ -44,10 +44,6 @@ class Processes {
   pid_t process_of(pid_t thread) const;
   // 0 if it has none, or that is unknown.
   pid_t parent_of(pid_t process) const;
-  // Its process group, or 0 if that is unknown.
-  pid_t group_of(pid_t thread) const;
-  // Its parent, or the shell of which that is a subshell.
-  pid_t script_of(pid_t thread) const;
   bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;

@@ -88,22 +88,17 @@ Result<void> Listing::fetch_page(Tree& tree) {
   }));
   tree.inputs.saw_entries(*directory_, page.value);
   add_drafts();
-  fresh_until_ = merged.empty() && coming_.empty() && !others_write() ? page.fresh_until : Instant();
+  fresh_until_ = merged.empty() && !others_write() ? page.fresh_until : Instant();
   complete_ = page.value.empty();
 
   for (; dots_ > 0; --dots_)
     entries_.push_back({.name = dots_ == 2 ? "." : "..", .kind = EntryKind::directory});
-  const std::string from = after_;
   if (!complete_) {
     after_ = page.value.back().name;
     merged.erase(merged.upper_bound(after_), merged.end());
   }
   for (Entry& entry : page.value) {
     if (!tree.outputs.hides(*directory_, entry.name)) merged.emplace(entry.name, std::move(entry));
-  }
-  for (const std::string& name : coming_) {
-    if (name > from && (complete_ || name <= after_))
-      merged.emplace(name, Entry{.name = name, .kind = EntryKind::file});
   }
   for (auto& [name, entry] : merged) entries_.push_back(std::move(entry));
   return {};
@@ -115,8 +110,6 @@ Result<void> Listing::seek(Tree& tree, uint64_t offset) {
   if (offset == 0 || offset < offset_ || is_shed_) {
     // An offset that was never given here is taken as a count of entries.
     const uint64_t known = std::min(offset, last_offset());
-    // These come first, so that one which is published meanwhile is not missed.
-    coming_ = WICK_TRY(tree.coming_outputs.names_in(*directory_));
     began_ = tree.loop.now();
     start_after(known == 0 ? "" : given_[known - forgotten_ - 1]);
     offset = offset_ + (offset - known);

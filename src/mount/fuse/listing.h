@@ -6,7 +6,6 @@
 
 #include <deque>
 #include <list>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -51,7 +50,6 @@ class Listing final : public OpenDirectory {
   bool gives_inodes_;
   std::deque<Entry> entries_;  // From `offset_` on.
   uint64_t offset_ = 0;
-  std::set<std::string> coming_;
   std::string after_;
   size_t dots_ = 2;  // How many of "." and ".." come before the next page.
   bool complete_ = false;

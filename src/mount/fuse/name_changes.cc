@@ -449,10 +449,6 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       request.answer();
       return false;
     }
-    if (flags == 0) {
-      WICK_TRY(tree.outdated_reads.check_overwrite(to, request.thread()));
-      tree.outdated_reads.forget(to, request.thread());
-    }
     tree.brackets.before_rename(from, to);
     const bool moves_input = tree.moved_inputs.is_moved_by(from, to);
     if (!moves_input && tree.behind.move(from, to, flags == 0)) {
