@@ -29,16 +29,7 @@ class Released(ClusterTest):
         return cluster
 
     def check_names_and_files(self, cluster: Cluster, w: wick.Connection, expected: Any) -> None:
-        tree = describe_tree(w)
-        # Those releases listed a folder with the time at which it was made, and not that of its last change.
-        # A link has its folder's, and a sealed copy its original's.
-        folders = {path: facts for path, facts in expected["tree"].items() if facts[0] == "directory"}
-        for path, facts in folders.items():
-            folder = folders[path.replace("/sealed", "/3")][1].split(":")[1]
-            made = min(other[5] for other in folders.values() if other[1].split(":")[1] == folder)
-            self.assertGreaterEqual(tree[path][5], made, path)
-            tree[path][5] = facts[5]
-        self.assertEqual(tree, expected["tree"])
+        self.assertEqual(describe_tree(w), expected["tree"])
         await_third_copies(cluster)
         self.assertEqual(cluster.json("fsck", "--read", "/")["problems"], [])
         self.assertEqual([], [*cluster.dir.glob("nodes/*/data/**/*.damaged")])
