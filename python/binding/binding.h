@@ -11,6 +11,7 @@
 
 #include <span>
 
+#include "client/connect/folder.h"
 #include "client/connect/target_text.h"
 #include "client/connect/transfers.h"
 #include "wick/connection.h"
@@ -81,10 +82,12 @@ class PyConnection {
   void close();
   // Gives the connection's leases back when the program ends, so that no change waits for them.
   void leave();
+  const Folder& folder() const { return folder_; }
 
  private:
   void run(const std::function<void(Client&)>& body);
 
+  Folder folder_;
   std::shared_ptr<Connection> connection_;
   ProcessIdentity process_;
 };

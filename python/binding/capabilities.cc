@@ -40,9 +40,10 @@ Capability revoke(PyConnection& connection, const py::object& target) {
 }
 
 Capability recover(PyConnection& connection, const py::object& target) {
-  return connection.call([text = text_from(target)](Client& client) -> Result<Capability> {
-    return recover_capability(client, WICK_TRY(Names(client).target(text)));
-  });
+  return connection.call(
+      [text = text_from(target), folder = connection.folder()](Client& client) -> Result<Capability> {
+        return recover_capability(client, folder, WICK_TRY(Names(client).target(text)));
+      });
 }
 
 void destroy(PyConnection& connection, const py::object& target) {

@@ -85,7 +85,7 @@ void unless_python_ends(const std::function<void()>& work) {
   returned = true;
 }
 
-PyConnection::PyConnection(ConnectOptions options) {
+PyConnection::PyConnection(ConnectOptions options) : folder_(Folder::choose(options.dir)) {
   options.loop = process_loop();
   connection_ = value_or_raise(Connection::open(options));
 }

@@ -118,11 +118,14 @@ Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role
   Admin calls =
       WICK_TRY(ticket.cluster_secret ? admin_by_secret(admin.session, *ticket.cluster_secret, admin.timeout)
                                      : Admin::of(admin));
-  if (present_server(WICK_TRY(calls.roster()).map(), name) != nullptr) return name_taken(name);
+  const proto::ClusterMap roster = WICK_TRY(calls.roster()).map();
+  if (present_server(roster, name) != nullptr) return name_taken(name);
   if (role == Role::server) {
     if (WICK_TRY(has_processor(calls, name))) return name_taken(name);
     const ServerSettings own = WICK_TRY(read_settings(folder)).servers;
-    if (own != WICK_TRY(calls.server_settings())) ticket.settings = toml_text(own);
+    // The cluster does not know of an edit that this server has yet to start with.
+    const ServerRecord* self = present_server(roster, WICK_TRY(list_nodes(folder)).front().name);
+    if (self != nullptr && own != ServerSettings::of(*self)) ticket.settings = toml_text(own);
   }
   if (role == Role::processor) {
     const auto passes = calls.add_account(processor_account(name), {ObjectKind::ticket});
@@ -137,15 +140,17 @@ Result<std::vector<std::string>> adopt_settings(Session& session, const Folder& 
   std::vector<std::string> replaced;
   const auto nodes = WICK_TRY(list_nodes(folder));
   const bool has_server = !nodes.empty() && nodes.front().role == Role::server;
-  std::string wanted = ticket.settings.value_or("");
-  if (!ticket.settings) {
-    Admin admin = WICK_TRY(admin_by_secret(session, ticket.cluster_secret.value_or(Secret()), timeout));
-    wanted = toml_text(WICK_TRY(admin.server_settings()));
+  Admin admin = WICK_TRY(admin_by_secret(session, ticket.cluster_secret.value_or(Secret()), timeout));
+  ServerSettings settings = WICK_TRY(admin.server_settings());
+  if (ticket.settings) {
+    ServerSettings edited;
+    Fields fields;
+    describe(fields, edited);
+    WICK_TRY(fields.parse(*ticket.settings, "the ticket's settings"));
+    // The network needs every server's consent, so whoever has just given one server's wants this one's too.
+    settings.jobs_may_use_network = true;
+    settings = safest(settings, edited);
   }
-  ServerSettings settings;
-  Fields fields;
-  describe(fields, settings);
-  WICK_TRY(fields.parse(wanted, "the ticket's settings"));
   const ServerSettings own = WICK_TRY(read_settings(folder)).servers;
   const auto adopt = [&](std::string_view key, auto ServerSettings::* field) -> Result<void> {
     const bool is_set = own.*field != ServerSettings().*field;

@@ -13,6 +13,7 @@
 #include "client/connect/seeds.h"
 #include "node/local/admin_login.h"
 #include "node/run_node.h"
+#include "platform/encoding.h"
 #include "protocol/server_ports.h"
 
 namespace wick {
@@ -29,6 +30,34 @@ Result<ClusterSecret> secret_of(const Folder& folder, const ListedNode& server) 
   const auto identity = WICK_TRY(read_toml<Identity>(folder.identity(server.name)));
   if (identity.cluster_secret) return *identity.cluster_secret;
   return fail(Code::invalid, folder.identity(server.name).string() + " is not a server's identity");
+}
+
+// A secret begins with this and the time at which it was made, so its place in the order of secrets goes
+// wherever it does. That leaves 160 random bits.
+constexpr std::string_view kDated = "WKS1";
+
+// 0 for the secrets of release 0.3.0.
+uint64_t time_of(const Secret& secret) {
+  const std::string_view bytes = view_of(secret);
+  return bytes.starts_with(kDated) ? get_big_endian<uint64_t>(&bytes[kDated.size()]) : 0;
+}
+
+ClusterSecret secret_after(Loop& loop, const ClusterSecret& last) {
+  const uint64_t time = std::max<uint64_t>(std::max<int64_t>(loop.wall_time(), 0), time_of(last.present) + 1);
+  Secret secret = random_secret(loop);
+  std::ranges::copy(std::string(kDated) + big_endian(time), secret.begin());
+  return {secret, last.first};
+}
+
+// `wick cap recover` knows this cluster's earlier capabilities by them.
+Result<void> note_former_ports(const Folder& folder, const ClusterKeys& former) {
+  std::string text =
+      is_present(folder.former_ports()) ? WICK_TRY(read_small_file(folder.former_ports())) : "";
+  for (GroupId group = kFirstNameGroup; group < kMostGroups; ++group) {
+    if (const std::string port = former.group_key(group).port.text(); !text.contains(port))
+      text += port + '\n';
+  }
+  return replace_file(folder.former_ports(), text, Access::everyone);
 }
 
 Result<void> remove_file(const Path& path) {
@@ -52,13 +81,27 @@ Result<Rekey> Rekey::plan(LinuxLoop& loop, const Folder& folder, const std::opti
   if (is_present(folder.rekey_note()))
     begun = WICK_TRY(read_toml<RekeyTicket>(folder.rekey_note())).cluster_secret;
   const ClusterSecret own = WICK_TRY(secret_of(folder, servers.front()));
+  // Another secret would shut this server out if the operator only meant to finish, and the same one would be
+  // no cure if that file has leaked.
+  if (!ticket && !begun && is_present(folder.rekey_waiting_mark()) && is_present(folder.rekey_ticket())) {
+    return fail(Code::exists,
+                fmt::format("this server has the secret in {}; name that file to finish the rekey, or "
+                            "delete it first to change the secret again",
+                            folder.rekey_ticket().string()));
+  }
   const ClusterSecret secret = ticket ? WICK_TRY(read_toml<RekeyTicket>(*ticket)).cluster_secret
-                                      : begun.value_or(ClusterSecret(random_secret(loop), own.first));
+                                      : begun.value_or(secret_after(loop, own));
   for (const ListedNode& server : servers) {
     if (!secret.is_changed() || WICK_TRY(secret_of(folder, server)).first != secret.first)
       return fail(Code::invalid, "that is not a new secret for the cluster of " + server.name);
   }
-  return Rekey(loop, folder, secret, secret != begun.value_or(own));
+  const ClusterSecret latest = begun.value_or(own);
+  if (secret != latest && latest.is_changed() && time_of(secret.present) <= time_of(latest.present)) {
+    return fail(Code::denied,
+                "that secret is not later than this server's, and may be one that was ended; give "
+                "`wick cluster rekey` here with no file, and carry its file to the other servers");
+  }
+  return Rekey(loop, folder, secret, secret != latest);
 }
 
 Result<void> Rekey::write_ticket(const Path& path) const {
@@ -77,6 +120,8 @@ Result<void> Rekey::install() const {
   WICK_TRY(remove_file(folder_.login()));
   for (ListedNode& server : WICK_TRY(servers_in(folder_))) {
     auto identity = WICK_TRY(read_toml<Identity>(folder_.identity(server.name)));
+    if (identity.cluster_secret && *identity.cluster_secret != secret_)
+      WICK_TRY(note_former_ports(folder_, ClusterKeys(*identity.cluster_secret)));
     identity.cluster_secret = secret_;
     WICK_TRY(replace_file(folder_.identity(server.name), toml_text(identity), Access::owner));
     server.port = rekeyed_server_key(secret_, server.id.value_or(0)).port;
@@ -141,8 +186,10 @@ Result<Outsiders> Rekey::readmit_folder(Instant deadline) const {
   return outsiders;
 }
 
-Result<void> Rekey::finish(const std::optional<Path>& ticket) const {
+Result<void> Rekey::finish(const std::optional<Path>& ticket, bool awaits_others) const {
   if (ticket) WICK_TRY(write_ticket(*ticket));
+  const Path mark = folder_.rekey_waiting_mark();
+  WICK_TRY(awaits_others ? replace_file(mark, "", Access::everyone) : remove_file(mark));
   return remove_file(folder_.rekey_note());
 }
 

@@ -45,7 +45,7 @@ class Rekey {
   // For when they serve. Renews the folder's login and its processors' passes, and starts its other nodes.
   Result<Outsiders> readmit_folder(Instant deadline) const;
   // Ends the rekey on this machine. With a path, the ticket for the other servers is left there.
-  Result<void> finish(const std::optional<Path>& ticket) const;
+  Result<void> finish(const std::optional<Path>& ticket, bool awaits_others) const;
 
  private:
   Rekey(LinuxLoop& loop, Folder folder, const ClusterSecret& secret, bool is_news)

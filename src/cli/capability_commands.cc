@@ -75,7 +75,7 @@ Result<void> cap_recover_command(Command& command) {
                    "a path, whose entry gets the present capability; or a revoked capability");
   command.parse();
   return with_target(command, text, [&](Client& client, Names&, const Target& target) -> Result<void> {
-    return print_capability(command, WICK_TRY(recover_capability(client, target)));
+    return print_capability(command, WICK_TRY(recover_capability(client, command.folder(), target)));
   });
 }
 

@@ -41,6 +41,12 @@ std::string plan_text(const RecoveryPlan& plan) {
     text += fmt::format("{} is left out{}, and what only it has is given up\n", printable(server.name),
                         server.running ? " although it runs" : "");
   }
+  for (const auto& [name, wall_time] : plan.old_heirs) {
+    text += fmt::format("{} started with {}, so files whose bytes the others lack may be lost\n",
+                        printable(name), wall_time == 0 ? "no data" : "data of " + time_text(wall_time));
+  }
+  if (std::ranges::count(plan.era.doubted_groups(), kRunGroup) != 0)
+    text += "unfinished jobs may have run since, so they are paused until `wick resume`\n";
   for (const auto& [ip, wall_time] : plan.witnesses)
     text += fmt::format("{} has seen changes until {}, which are missing\n", Address{ip}.ip_text(),
                         time_text(wall_time));

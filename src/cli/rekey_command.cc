@@ -91,8 +91,8 @@ Result<void> cluster_rekey_command(Command& command) {
         return fail(Code::timeout, "the servers wait for " + outcome.waiting_for);
       }
       if (!ticket && !(outcome.outsiders && outcome.outsiders->servers.empty()))
-        outcome.ticket = folder.path / "rekey.ticket";
-      return rekey.finish(outcome.ticket);
+        outcome.ticket = folder.rekey_ticket();
+      return rekey.finish(outcome.ticket, !outcome.outsiders && !is_all_here);
     }();
     if (done) return report(command, rekey, outcome);
     return fail(Code::incomplete, done.error().message + "; give the command again to finish");

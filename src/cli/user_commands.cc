@@ -108,24 +108,38 @@ Result<Entry> working_root(Command& command, const Client& client, const std::st
   return root;
 }
 
+// Nothing if the user has no root of their own, or it has been removed.
+Result<std::optional<Capability>> own_root_of(const Client& client, const proto::Account& user) {
+  if (!user.root().own()) return std::nullopt;
+  const Result<Capability> own = present_capability(client.session, WICK_TRY(admin_pass_of(client)),
+                                                    user.root().directory(), client.deadline());
+  if (!own && own.error().code == Code::not_found) return std::nullopt;
+  return WICK_TRY(Result<Capability>(own));
+}
+
+struct PresentRoot {
+  Capability capability;
+  std::optional<proto::Root> to_record = std::nullopt;
+};
+
 // A link's rights, and whether it still works, are not the administrator's to decide here.
-Result<Capability> present_root(Command& command, const Client& client, const proto::Account& user) {
-  if (user.root().own()) {
-    Result<Capability> own = present_capability(client.session, WICK_TRY(admin_pass_of(client)),
-                                                user.root().directory(), client.deadline());
-    if (own || own.error().code != Code::not_found) return own;
-  }
-  return WICK_TRY(working_root(command, client, user.name())).capability;
+Result<PresentRoot> present_root(Command& command, const Client& client, const proto::Account& user) {
+  if (const auto own = WICK_TRY(own_root_of(client, user))) return PresentRoot{*own};
+  const Entry usual = WICK_TRY(working_root(command, client, user.name()));
+  if (usual.capability.object == user.root().directory()) return PresentRoot{usual.capability};
+  return PresentRoot{usual.capability, root_at(usual)};
 }
 
 Result<void> renew(Command& command, const Client& client, const NewLogin& wanted, Handout& handout,
                    const proto::Account& user) {
   if (is_administrator(user))
     return fail(Code::denied, "an administrator's passes are replaced with `wick cap revoke`");
-  const Capability root = WICK_TRY(present_root(command, client, user));
+  const PresentRoot present = WICK_TRY(present_root(command, client, user));
+  const Capability& root = present.capability;
   if (wanted.file)
     WICK_TRY(require_nothing_to_lose(wanted.path(), [&] { return Result<uint64_t>(root.object); }));
-  const proto::Account renewed = WICK_TRY(WICK_TRY(Admin::of(client)).renew_account(wanted.name));
+  const proto::Account renewed =
+      WICK_TRY(WICK_TRY(Admin::of(client)).renew_account(wanted.name, present.to_record));
   command.note_change("the old login has ended; give the command again for a new one");
   WICK_TRY(handout.finish(wanted.text_of(client, {root, WICK_TRY(Capability::from_wire(renewed.passes(0))),
                                                   WICK_TRY(Capability::from_wire(renewed.passes(1)))})));
@@ -193,6 +207,10 @@ Result<void> user_remove_command(Command& command) {
     if (user->has_root() && user->root().directory() == 0)
       print_error(
           "this user's root is not on record, so it has not been revoked; use `wick cap revoke` on it");
+    if (const auto own = own_root_of(client, *user); user->root().own() && own && !*own)
+      print_error(
+          "this user's root had been removed, so it has not been revoked; if you restore it, use `wick cap "
+          "revoke` on it");
     return {};
   });
 }

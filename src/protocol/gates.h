@@ -25,6 +25,12 @@ enum class Gate : ProtocolVersion {
   versions_by_name = 5,
   // Servers ask each other about link sets, to check and mend them.
   link_mending = 5,
+  // A renewal records the root of the new login.
+  renewed_roots = 5,
+  // A claim records its holder's pass.
+  passes_in_claims = 5,
+  // A fleet does not admit a name again that has been expelled from it.
+  fleet_bans = 5,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

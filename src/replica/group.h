@@ -143,6 +143,8 @@ class Group {
 
   // True while this server holds the leader's lease and has applied all earlier terms' entries.
   virtual bool leading() const = 0;
+  // The protocol version that the group's next command will have at least, which says what that may hold.
+  virtual ProtocolVersion version() const = 0;
   // For a wait that a successor would have to begin again. While the result is kept, this leader puts off
   // handing over to the preferred one, for a few seconds at most.
   virtual std::shared_ptr<void> keep_leading() = 0;

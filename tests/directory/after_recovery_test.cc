@@ -59,6 +59,30 @@ TEST(AfterRecovery, GroupsThatAreAddedAgainRepeatNoCapability) {
   });
 }
 
+TEST(AfterRecovery, NoLostLoginWorksHoweverManyThereWere) {
+  with_names([](SimCluster& cluster, NameSpace&) {
+    const auto add = [&](const std::string& name) {
+      return must(must(Admin::of(cluster.client())).add_account(name, {ObjectKind::file_pass})).at(0);
+    };
+    const auto call_with = [&](const Capability& pass) {
+      const auto session = must(Session::open(cluster.loop(), cluster.address(), {.pass = pass}));
+      return object::info(session->kernel(), cluster.login().root, cluster.loop().now() + 10s);
+    };
+    const Capability kept = add("kept");
+    back_up(cluster);
+    for (int number = 0; number < 1100; ++number) add("user" + std::to_string(number));
+    const Capability lost = add("lost");
+    restore(cluster);
+    const Capability lost_after_a_skip = add("lost");
+    restore(cluster);
+    cluster.loop().sleep_for(1s);
+    EXPECT_CODE(call_with(lost), Code::bad_capability);
+    EXPECT_CODE(call_with(lost_after_a_skip), Code::bad_capability);
+    EXPECT_OK(call_with(kept));
+    EXPECT_OK(call_with(add("new")));
+  });
+}
+
 // The holder sleeps through the recovery, and makes a change as it wakes.
 Result<void> change_under_a_lock(uint64_t seed, bool is_in_backup) {
   Result<void> outcome;

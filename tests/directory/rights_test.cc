@@ -1,5 +1,6 @@
 // No route through a directory gives more rights than its capability has.
 #include "directory/name_space.h"
+#include "wick/jobs.h"
 
 namespace wick::test {
 namespace {
@@ -242,6 +243,15 @@ TEST(Rights, AnOwnerRestoresASealedTreeThatAColleagueMovedAwayAndForgot) {
       EXPECT_OK(names.lookup(names.at("/top/asset/x")));
     });
   }
+}
+
+TEST(Rights, RevokingThroughANarrowerDirectoryTakesNoRightFromTheName) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Target shared{names.restricted(names.make("/top"), kRead | kWrite | kOwn)};
+    must(names.link(names.at("/top/job"), must(Jobs(cluster.client()).submit(Command{{"true"}}))));
+    EXPECT_CODE(names.revoke(shared.child("job")), Code::denied);
+    EXPECT_EQ(must(names.revoke(names.at("/top/job"))).rights, kAllRights);
+  });
 }
 
 TEST(Rights, AnOperationOnATreeThatStopsPartwaySaysSo) {

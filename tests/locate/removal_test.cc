@@ -1,9 +1,12 @@
 // A user who has been removed can do nothing, whatever they had noted or cached.
 #include "cache/mount_model.h"
+#include "client/claims/claimant.h"
+#include "client/claims/file_lock.h"
 #include "client/connect/admin.h"
 #include "client/files/peers.h"
 #include "client/service/calls_for_jobs.h"
 #include "directory/name_space.h"
+#include "protocol/directory.wick.h"
 #include "protocol/job_pass.h"
 #include "protocol/locate.wick.h"
 #include "protocol/safety_times.h"
@@ -62,6 +65,47 @@ TEST(Removal, EndsEveryNotedCapabilityAndWarmCache) {
     EXPECT_CODE(Names({cluster.client().session, user.client.login}).unlink({home, {"stored"}}),
                 Code::bad_capability);
     EXPECT_EQ(must(names.read(names.at("/home/cached"))), "1");
+  });
+}
+
+TEST(Renewal, FreesTheOldLoginsLocks) {
+  with_names([](SimCluster& cluster, NameSpace&) {
+    constexpr LockRange kAll{.mode = LockMode::exclusive};
+    User user(cluster, cluster.login().root);
+    const Client thief = Claimant::for_client(user.client);
+    const Client other = Claimant::for_client(cluster.client());
+    FileLock held(thief, 77, proto::LockRequest::FLOCK, {});
+    FileLock wanted(other, 77, proto::LockRequest::FLOCK, {});
+    ASSERT_FALSE(must(held.lock(1, kAll, false)));
+    ASSERT_TRUE(must(wanted.lock(1, kAll, false)));
+    must(must(Admin::of(cluster.client())).renew_account("artist"));
+    EXPECT_FALSE(must(wanted.lock(1, kAll, false)));
+  });
+}
+
+TEST(Renewal, WaitsForTheOldLoginsChanges) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    User user(cluster, names.make("/home"));
+    NameSpace theirs(user.client);
+    // The change waits at the server until this claim's holder has been silent for long enough.
+    proto::ClaimDirectoryRequest claim;
+    claim.mutable_origin()->set_claimant(77);
+    claim.mutable_terms()->set_id(77);
+    claim.mutable_terms()->set_port(PortKey::from_secret(Secret{7}).port.wire());
+    const Client& admin = cluster.client();
+    must(proto::DirectoryStub(admin.session.kernel())
+             .claim_directory(user.client.login.root, claim, {admin.deadline()}));
+    Threads changing(cluster.loop());
+    bool ended = false;
+    changing.spawn([&] {
+      std::ignore = theirs.put("/late", "1");
+      ended = true;
+    });
+    cluster.loop().sleep_for(100ms);
+    ASSERT_FALSE(ended);
+    must(must(Admin::of(admin)).renew_account("artist"));
+    cluster.loop().sleep_for(10ms);
+    EXPECT_TRUE(ended);
   });
 }
 

@@ -85,10 +85,25 @@ TEST_P(Digests, TwoThatDifferWaitForTheThirdToDecide) {
     rig_.loop().sleep_for(30s);
     EXPECT_GT(rig_.total("digests_differed"), 0);
     EXPECT_EQ(rig_.total("outvoted"), 0);
+    EXPECT_FALSE(client.get(kGroup));
+    EXPECT_FALSE(client.add(kGroup));
+    EXPECT_THAT(rig_.node(2).replicas->status(kGroup).waiting_for, ::testing::HasSubstr("differ"));
     rig_.start(3);
     EXPECT_TRUE(rig_.await([&] { return has_stopped(1, kGroup); }));
     EXPECT_EQ(must(client.get(kGroup)), 1);
     EXPECT_EQ(rig_.total("outvoted"), 1);
+  });
+}
+
+TEST_P(Digests, TheOperatorCanChooseBetweenTwoThatDiffer) {
+  rig_.run(3, [&](Rig::Client& client) {
+    plant_bug(1, kGroup);
+    rig_.kill(3);
+    must(client.add(kGroup));
+    ASSERT_TRUE(rig_.await([&] { return !rig_.node(2).replicas->status(kGroup).voting; }));
+    rig_.kill(1);
+    must(rig_.recover({2}));
+    EXPECT_EQ(must(client.get(kGroup)), 1);
   });
 }
 

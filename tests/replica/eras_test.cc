@@ -325,6 +325,29 @@ TEST(Eras, AServerThatWasLeftOutRejoinsAlthoughANewcomerLeads) {
   });
 }
 
+TEST(Eras, TheLossIsDatedFromTheOldestOfBackupsThatWereMadeInTurn) {
+  Rig rig;
+  rig.run(5, [&](Rig::Client&) {
+    rig.loop().sleep_for(10s);
+    const int64_t first = rig.loop().wall_time();
+    std::map<ServerId, Witnessed> witnessed;
+    for (const ServerId server : up_to(5)) {
+      rig.machine(server).remember_disk();
+      witnessed[server] = rig.node(server).saved;
+      rig.loop().sleep_for(1min);
+    }
+    stop_all(rig);
+    for (const ServerId server : up_to(5)) {
+      go_back(rig, server);
+      rig.node(server).saved = witnessed[server];
+    }
+    const RecoveryPlan plan = must(rig.recover(up_to(5)));
+    EXPECT_FALSE(plan.groups[kLocateGroup].whole);
+    EXPECT_FALSE(plan.groups[kFirstNameGroup].whole);
+    EXPECT_LT(std::chrono::abs(Duration(plan.groups[kFirstNameGroup].wall_time - first)), 5s);
+  });
+}
+
 TEST(Eras, ServersWithDifferentHistoriesCannotBeNamedTogether) {
   Rig rig;
   rig.run(1, [&](Rig::Client& client) {

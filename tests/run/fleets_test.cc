@@ -144,7 +144,8 @@ TEST(Fleets, SevenHundredJoinTwiceAndANewLeaderFinishesExpellingThem) {
       });
       EXPECT_EQ(accounts(), before + 701);
     }
-    EXPECT_OK(admin_of(studio).remove_account(processor_account("blade99")));
+    EXPECT_OK(admin_of(studio).remove_account(processor_account("blade98")));
+    EXPECT_CODE(join(studio, machine, ticket, "blade98"), Code::denied);
     EXPECT_OK(join(studio, machine, ticket, "blade99"));
     ASSERT_TRUE(starts(studio, machine));
     const Capability job = studio.submit(lasting(1h));

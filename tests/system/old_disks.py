@@ -24,7 +24,7 @@ def progress(node: Path, in_memory: bool = False) -> dict[int, int]:
     """How far the node has recorded each server's log to have got."""
     known: dict[int, int] = {}
     for file in witnesses_in_memory(node) if in_memory else node.glob("witness.*"):
-        numbers = [int(word) for word in file.read_text().partition("\n")[0].split()[2:]]
+        numbers = [int(word) for word in file.read_text().partition("\n")[0].split()[51:]]
         for server, count in zip(numbers[::2], numbers[1::2]):
             known[server] = max(known.get(server, 0), count)
     return known

@@ -151,6 +151,25 @@ class RunningProcessors(ClusterTest):
             cluster.run("node", "stop", *FOUNDERS)
             start_servers(cluster)
 
+    def test_a_job_that_has_run_since_does_not_run_again_by_itself(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        cluster.run("drain", "p0")
+        job = cluster.json("submit", "--", "true")["id"]
+        copy_servers(cluster)
+        go_back(cluster, to_the_copies=False)
+        cluster.run("drain", "--undo", "p0")
+        cluster.run("wait", job, seconds=60)
+        go_back(cluster)
+        cluster.run("drain", "--undo", "p0")
+        cluster.run("run", "--", "true", seconds=60)
+        self.assertIn((job, True), [(each["id"], each["paused"]) for each in cluster.json("jobs")["jobs"]])
+        cluster.run("drain", "p0")
+        cluster.run("resume", job)
+        cluster.run("node", "stop", *FOUNDERS)
+        start_servers(cluster)
+        cluster.run("drain", "--undo", "p0")
+        cluster.run("wait", job, seconds=60)
+
     def test_a_task_whose_ending_was_given_up_is_lost(self) -> None:
         cluster = self.new_cluster().up(processors=1)
         job = cluster.json("submit", "--", "sh", "-c", "echo started; exec sleep 600")["id"]

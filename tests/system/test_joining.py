@@ -26,6 +26,19 @@ class Joining(MachinesTest):
             self.assertIs(settings_of(machine)["jobs_may_use_network"], True)
             self.assertNotIn("job_memory", settings_of(machine))
 
+    def test_they_are_the_clusters_although_the_tickets_server_has_others(self) -> None:
+        self.join("server", "b", "c")
+        self.machines["b"].write_settings(retention="30d")
+        self.machines["b"].run("node", "restart", "b")
+        self.first.run("status", "--wait")
+        for name, machine in (("a", self.first), ("c", self.machines["c"])):
+            eventually(lambda: "safer settings" in (machine.dir / "nodes" / name / "log").read_text())
+        self.join("server", "d")
+        self.first.write_settings(job_memory="9d")
+        self.join("server", "e")
+        for name in "de":
+            self.assertEqual(settings_of(self.machines[name]).get("retention"), f"{30 * 24 * 3600}s")
+
     def test_a_machine_that_joins_again_drops_its_earlier_settings(self) -> None:
         self.first.write_settings(retention="2d", jobs_may_use_network=True)
         self.join("server", "b", "c", "d")

@@ -181,6 +181,15 @@ class OneServer(ClusterTest):
 class Leaving(ClusterTest):
     shape = None
 
+    def test_the_witnesses_can_be_read_by_release_0_2_0(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("down")
+        node = cluster.dir / "nodes/s0"
+        for file in (*witnesses_in_memory(node), node / "witness.0"):
+            # It expects a checksum, a number for each of 50 groups, and then the servers.
+            words = file.read_text().partition("\n")[0].split()
+            self.assertEqual(words[1:52], ["0"] * 50 + ["1"])
+
     def test_an_expelled_server_leaves_no_witness_in_memory(self) -> None:
         cluster = self.new_cluster().up(servers=4)
         self.assertTrue(witnesses_in_memory(cluster.dir / "nodes/s3"))

@@ -72,6 +72,17 @@ class OnOneMachine(ClusterTest):
         cluster.run("server", "retire", "s0")
         check(self, cluster)
 
+    def test_an_earlier_file_brings_no_secret_back(self) -> None:
+        cluster = self.new_cluster().up()
+        with wick.connect(cluster.dir) as system:
+            bare = system.create(b"bare")
+        for name in ("first", "second"):
+            ticket = cluster.json("cluster", "rekey", "--yes", "--no-start")["ticket"]
+            shutil.copy(ticket, cluster.scratch / name)
+            cluster.run("cluster", "rekey", name)
+        self.assertIn("not later", cluster.error("cluster", "rekey", "first", "--yes"))
+        self.assertEqual(cluster.text("cat", cluster.text("cap", "recover", str(bare))), "bare")
+
     def test_it_is_finished_wherever_it_was_interrupted(self) -> None:
         cluster = self.new_cluster().up(processors=1)
         fill(cluster)
@@ -144,6 +155,15 @@ class OnSeparateMachines(MachinesTest):
         self.machines["b"].run("cluster", "rekey", "--yes", "--no-start")
         self.rekey("a", "b", "c")
         check(self, self.first)
+
+    def test_giving_the_command_again_shuts_no_server_out(self) -> None:
+        self.join("server", "b", "c")
+        ticket = self.first.json("cluster", "rekey", "--yes", "--no-start")["ticket"]
+        self.assertIn(ticket, self.first.error("cluster", "rekey", "--yes"))
+        for name in "bc":
+            self.machines[name].run("cluster", "rekey", ticket, "--yes", "--timeout", 0.1, status=None)
+        self.first.run("cluster", "rekey", ticket, "--timeout", 120)
+        self.first.run("mkdir", "/made")
 
     def test_what_is_refused_changes_nothing(self) -> None:
         self.join("workstation", "desk")

@@ -4,7 +4,7 @@ import shutil
 import tomllib
 from pathlib import Path
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 import wick
 
@@ -41,6 +41,13 @@ class RenewedLogins(ClusterTest):
         cluster.run("wait", queued, env=ann)
         self.assertEqual(cluster.run("cat", "/later", env=ann).stdout, content)
 
+    @known_bug("a renewal leaves the jobs that were queued with the leaked login")
+    def test_a_thiefs_job_ends(self) -> None:
+        hal, leaked = self.add("hal")
+        self.addCleanup(self.cluster.run, "kill", self.start_work(leaked), status=None)
+        self.cluster.run("user", "renew", "hal")
+        self.assertNotEqual(self.cluster.json("jobs", env=hal)["jobs"][0]["state"], "running")
+
     def test_revoking_the_new_run_pass_still_ends_them(self) -> None:
         cluster = self.cluster
         bob, _ = self.add("bob")
@@ -61,6 +68,28 @@ class RenewedLogins(ClusterTest):
         cluster.run("user", "renew", "cat")
         self.assertEqual(cluster.text("run", "--", "cat", "/wick/work", env=cat), "kept")
         cluster.error("jobs", env=leaked)
+
+    def test_a_root_that_came_from_a_backup_is_revoked_with_its_user(self) -> None:
+        cluster = self.cluster
+        fay, _ = self.add("fay")
+        cluster.run("rm", "-r", "/users/fay")
+        cluster.run("mkdir", "/users/fay")
+        cluster.run("user", "renew", "fay")
+        root = cluster.text("cap", "show", "/", env=fay)
+        cluster.run("ls", root)
+        cluster.run("user", "remove", "fay")
+        cluster.error("ls", root)
+
+    def test_segments_stay_until_the_user_is_removed(self) -> None:
+        cluster = self.cluster
+        gus, _ = self.add("gus")
+        segment = cluster.text("segment", "create", "p0", "1K", env=gus)
+        process = cluster.text("spawn", "--on", "p0", "--", "sleep", 600, env=gus)
+        cluster.run("user", "renew", "gus")
+        self.assertIn(b"login was revoked", cluster.run("wait", process, status=None).stderr)
+        cluster.run("stat", segment, env=gus)
+        cluster.run("user", "remove", "gus")
+        eventually(lambda: cluster.run("stat", segment, status=None).returncode == 1)
 
     def test_a_linked_root_gains_no_right(self) -> None:
         cluster = self.cluster

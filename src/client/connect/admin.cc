@@ -67,9 +67,11 @@ Result<Capability> Admin::add_fleet(const std::string& name, const std::vector<p
   return Capability::from_wire(account.passes(0));
 }
 
-Result<proto::Account> Admin::renew_account(std::string_view name) {
+Result<proto::Account> Admin::renew_account(std::string_view name, const std::optional<proto::Root>& root) {
+  proto::AccountRequest request = account_named(name);
+  if (root) *request.mutable_root() = *root;
   const proto::LocateStub locate(session_.kernel());
-  proto::Account account = WICK_TRY(locate.renew_account(pass_, account_named(name), {deadline()}));
+  proto::Account account = WICK_TRY(locate.renew_account(pass_, request, {deadline()}));
   if (account.passes_size() != 2) return fail(Code::corrupt, "the reply is malformed");
   if (const auto finished = locate.finish_removals(pass_, {}, {deadline()}); !finished) {
     return fail(Code::outcome_unknown, "not every server has shut the old login out yet (" +

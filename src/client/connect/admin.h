@@ -43,8 +43,9 @@ class Admin {
   // removes theirs.
   Result<Capability> add_fleet(const std::string& name, const std::vector<proto::Network>& networks);
   // Gives a user a new file pass and run pass. Once it returns, the old ones admit no call, but their jobs go
-  // on.
-  Result<proto::Account> renew_account(std::string_view name);
+  // on. Give the new login's root if it is not the one on record.
+  Result<proto::Account> renew_account(std::string_view name,
+                                       const std::optional<proto::Root>& root = std::nullopt);
   // Once it returns, the account can use no capability or cache, its jobs have ended, and its own root has
   // been revoked.
   Result<void> remove_account(std::string_view name, bool spares_root = false);

@@ -4,10 +4,11 @@
 //   login.toml                 the user's login; private
 //   servers.toml               where the servers were last seen
 //   rekeying.toml              the new secret, while `wick cluster rekey` has not finished here; private
-//   faults                     the built-in faults, in a cluster made by `wick up`
-//   nodes/NAME/node.toml       the node's role, address and port
-//   nodes/NAME/identity.toml   its keys; private
-//   nodes/NAME/data/           all that a server stores
+//   rekey.ticket               the new secret, until the operator has carried it to the other servers;
+//   private rekey.waiting              present until that command has seen the cluster serve with the new
+//   secret former-ports               the name groups' ports under earlier secrets, one on each line faults
+//   the built-in faults, in a cluster made by `wick up` nodes/NAME/node.toml       the node's role, address
+//   and port nodes/NAME/identity.toml   its keys; private nodes/NAME/data/           all that a server stores
 //   nodes/NAME/lock, log       locked while the node runs; what it has said
 #pragma once
 
@@ -30,6 +31,9 @@ struct Folder {
   Path login() const { return path / "login.toml"; }
   Path known_servers() const { return path / "servers.toml"; }
   Path rekey_note() const { return path / "rekeying.toml"; }
+  Path rekey_ticket() const { return path / "rekey.ticket"; }
+  Path rekey_waiting_mark() const { return path / "rekey.waiting"; }
+  Path former_ports() const { return path / "former-ports"; }
   Path faults() const { return path / "faults"; }
   Path stopped_mark() const { return path / "stopped"; }
   Path nodes() const { return path / "nodes"; }

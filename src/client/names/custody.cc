@@ -1,6 +1,7 @@
 #include "client/names/custody.h"
 
 #include "client/connect/admin.h"
+#include "client/connect/local_files.h"
 #include "client/locate/locator.h"
 #include "client/names/name_calls.h"
 #include "protocol/custody.wick.h"
@@ -16,7 +17,8 @@ Result<Capability> present_capability(Session& session, const Capability& pass, 
       WICK_TRY(proto::CustodyStub(session.kernel()).present(pass, request, via)).capability());
 }
 
-Result<Capability> recover_capability(const Client& administrator, const Target& target) {
+Result<Capability> recover_capability(const Client& administrator, const Folder& folder,
+                                      const Target& target) {
   const Capability pass = WICK_TRY(admin_pass_of(administrator));
   Session& session = administrator.session;
   const auto require_system = [&](const Capability& dead) -> Result<void> {
@@ -26,7 +28,8 @@ Result<Capability> recover_capability(const Client& administrator, const Target&
     return fail(Code::invalid, "only this cluster's files and directories can be recovered");
   };
   if (target.names.empty()) {
-    WICK_TRY(require_system(target.start));
+    if (!read_small_file(folder.former_ports()).value_or("").contains(target.start.port.text()))
+      WICK_TRY(require_system(target.start));
     return present_capability(session, pass, target.start.object, administrator.deadline());
   }
   const Target near{WICK_TRY(name_calls::resolve_parent(administrator, target)), {target.names.back()}};

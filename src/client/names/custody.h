@@ -1,6 +1,7 @@
 // What only an administrator or a server may do to a file or directory. protocol/custody.proto has the rules.
 #pragma once
 
+#include "client/connect/folder.h"
 #include "wick/names.h"
 
 namespace wick {
@@ -10,7 +11,8 @@ Result<Capability> present_capability(Session& session, const Capability& pass, 
                                       Instant deadline);
 
 // A name works again, with the rights that it had, and the result is what it holds. A bare capability gives
-// the present one with every right, and no name changes.
-Result<Capability> recover_capability(const Client& administrator, const Target& target);
+// the present one with every right, and no name changes. It may be from before a rekey that `folder` has had.
+Result<Capability> recover_capability(const Client& administrator, const Folder& folder,
+                                      const Target& target);
 
 }  // namespace wick

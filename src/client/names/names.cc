@@ -227,7 +227,9 @@ Result<Capability> Names::revoke(const Target& target) {
   const Entry entry = WICK_TRY(lookup(near));
   if (entry.kind == EntryKind::symlink) return fail(Code::invalid, "a symlink has no capability to revoke");
   if (entry.kind == EntryKind::other) {
-    WICK_TRY(require_rights(near.start, kWrite));
+    // The name can be given only what the caller gets, and so would lose any right that the folder hides.
+    if (near.start.rights != kAllRights)
+      return fail(Code::denied, "revoking this by its name needs every right on its directory");
     const Capability fresh = WICK_TRY(object::revoke(kernel, entry.capability, client_.deadline()));
     if (const auto linked = link(near, fresh, {.if_version = entry.version}); !linked) {
       return fail(Code::outcome_unknown, "it was revoked, but its name may not have been updated (" +

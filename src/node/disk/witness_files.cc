@@ -1,4 +1,4 @@
-// Each file is overwritten in place. Its first line is a checksum, the format's name, and pairs of a server
+// Each file is overwritten in place. Its first line is a checksum, zeros, and pairs of a server
 // and its progress. The second line is the node's folder. The file in memory has a third, with the batons in
 // hex.
 #include "node/disk/witness_files.h"
@@ -23,7 +23,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMemoryFolder = "/dev/shm";
 constexpr std::string_view kMemoryPrefix = "wick-witness-";
-// Release 0.2.0 had one number for each group in its place.
+// Release 0.3.0 wrote this in place of the zeros. Release 0.2.0 needs one number for each group there, or it
+// serves unasked from the copies to which an operator goes back.
 constexpr std::string_view kFormat = "v2";
 
 // Every user can make files in /dev/shm.
@@ -105,7 +106,8 @@ class WitnessFiles {
   }
 
   bool write(const Descriptor& file, const Witnessed& witnessed, std::string_view rest = {}) const {
-    std::string line = fmt::format(" {}", kFormat);
+    std::string line;
+    for (int group = 0; group < kMostGroups; ++group) line += " 0";
     for (const auto& [server, progress] : witnessed.progress) line += fmt::format(" {} {}", server, progress);
     const std::string text = fmt::format("{}{}\n{}\n{}", digest(line), line, node_.string(), rest);
     // A short write sets no errno, and means that the disk is full.

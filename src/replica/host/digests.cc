@@ -70,15 +70,29 @@ void Digests::compare(const Checkpoint& own) {
     if (!theirs) continue;
     ++host_.loop.counter("replica_digests_compared_total");
     if (*theirs == own.digest()) {
-      differing_.erase(server);
+      if (differing_.contains(server) && differing_[server].index <= own.index()) differing_.erase(server);
       continue;
     }
     ++host_.loop.counter("replica_digests_differed_total");
     differed_.notify_all();
-    if (!differing_.insert(server).second) continue;
+    if (!differing_.try_emplace(server, Difference{own.index()}).second) continue;
     spdlog::error("this server's state of {} differs from that of {} at index {}", group_name(group_),
                   host_.peers.name(server), own.index());
   }
+  if (differing_.empty()) return;
+  const auto& voters = raft_.log().members().voters();
+  const auto agrees = [&](ServerId voter) {
+    return voter == host_.self || digest_of(voter, own) == own.digest();
+  };
+  if (std::ranges::count_if(voters, agrees) <= voters.size() / 2) return;
+  for (auto& [server, difference] : differing_) difference.overruled |= difference.index <= own.index();
+}
+
+ServerId Digests::contested_by() const {
+  for (const auto& [server, difference] : differing_) {
+    if (!difference.overruled && among(raft_.log().members().voters(), server)) return server;
+  }
+  return 0;
 }
 
 bool Digests::is_outvoted_at(const Checkpoint& own) const {

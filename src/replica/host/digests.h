@@ -6,13 +6,14 @@
 // that they were copied from, wrote different things.
 //
 // A member is *outvoted* when most of the voters agree on another digest than its own. It then takes no
-// further part, and keeps its data.
+// further part, and keeps its data. Until most agree on one, nothing says which is right, so a member that
+// differs from a voter is *contested*: it goes on with the log, so that others can catch up and decide, but
+// nothing is read or changed on its word.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "replica/host/group_state.h"
 #include "replica/host/member_context.h"
@@ -31,6 +32,8 @@ class Digests {
   void hear(ServerId from, const Checkpoint& theirs);
   // Why this member takes no part, if it has been outvoted.
   std::string verdict() const;
+  // A voter whose state differs, and may be the right one; or 0.
+  ServerId contested_by() const;
 
  private:
   std::optional<uint64_t> digest_of(ServerId server, const Checkpoint& own) const;
@@ -45,7 +48,11 @@ class Digests {
   std::function<void()> on_outvoted_;
   std::map<ServerId, std::deque<Checkpoint>> heard_;  // The latest of each other member.
   Checkpoint told_;
-  std::set<ServerId> differing_;  // Those that the log has named.
+  struct Difference {
+    uint64_t index = 0;
+    bool overruled = false;  // Most voters have sided with this member since.
+  };
+  std::map<ServerId, Difference> differing_;
   Signal differed_;
 };
 

@@ -101,7 +101,7 @@ void Member::advance() {
   tenure_.leases().set_confirmed(raft_.lease_end() - kLease);
   if (tenure_.term() != 0 && (!tenure_.serving() || is_halted())) stop_serving();
   if (tenure_.term() != 0) tenure_.warrants().set_lease_end(raft_.lease_end());
-  if (!host_.stopped_by.empty()) tenure_.warrants().revoke_all();
+  if (!host_.stopped_by.empty() || digests_.contested_by() != 0) tenure_.warrants().revoke_all();
   // Nobody waits for a follower to apply, so it does that while its disk syncs the next entries.
   if (raft_.role() == Raft::Role::leader) wake_applier();
   snapshots_.check();
@@ -205,7 +205,15 @@ Result<void> Member::require_room() const {
   return fail(Code::no_space, "the servers' disks are full: remove files, or add a server");
 }
 
+// The wait keeps a leader's duties from spinning.
+Result<void> Member::await_agreement() {
+  const auto may_go_on = [&] { return digests_.contested_by() == 0 || !tenure_.serving(); };
+  if (may_go_on() || tenure_.changed().wait_for(may_go_on, host_.loop.now() + kPromise)) return {};
+  return fail(Code::busy, "the servers' copies of the group differ; see `wick status`");
+}
+
 Result<std::string> Member::commit(MachineId machine, std::string command, const CommitOptions& options) {
+  WICK_TRY(await_agreement());
   Command entry;
   entry.set_machine(static_cast<uint32_t>(machine));
   entry.set_body(std::move(command));
@@ -213,6 +221,7 @@ Result<std::string> Member::commit(MachineId machine, std::string command, const
 }
 
 Result<void> Member::read(const std::function<Result<void>(View&)>& reader) {
+  WICK_TRY(await_agreement());
   Semaphore::Held share = state_.share();
   if (!tenure_.serving()) return tenure_.not_here();
   const uint64_t term = tenure_.term();
@@ -282,7 +291,8 @@ GroupStatus Member::status() const {
   std::ranges::sort(status.members);
   const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
   status.member = expected || is_member(members, host_.self);
-  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self) && !is_halted();
+  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self) &&
+                  !is_halted() && digests_.contested_by() == 0;
   status.trusted = raft_.trusted() && !is_halted();
   status.applied = applied();
   status.version = state_.applied().version();
@@ -290,6 +300,11 @@ GroupStatus Member::status() const {
 
   if (is_halted()) {
     status.waiting_for = digests_.verdict().empty() ? "a later release of Wick" : digests_.verdict();
+  } else if (const ServerId other = digests_.contested_by(); other != 0) {
+    status.waiting_for = fmt::format(
+        "more members, or a `wick recover` that names only one of the two, since this server's copy "
+        "and that of {} differ",
+        host_.peers.name(other));
   } else if (!raft_.dissenters().empty()) {
     status.waiting_for =
         fmt::format("a choice between two histories, since {} has changes that this server lacks",

@@ -30,6 +30,7 @@ class Member final : public Group {
   Result<void> read(const std::function<Result<void>(View&)>& reader) override;
   Result<void> read_stale(const std::function<Result<void>(View&)>& reader) override;
   bool leading() const override { return tenure_.leading(); }
+  ProtocolVersion version() const override { return host_.version.in_force(); }
   LeaseTable& leases() override { return tenure_.leases(); }
   Result<void> require_room() const override;
 
@@ -83,6 +84,7 @@ class Member final : public Group {
   std::string names(const std::set<ServerId>& servers) const;
   uint32_t stopping_witness() const { return disputes_.open().empty() ? 0 : disputes_.open().front()->ip(); }
   void note_stop(uint32_t witness_ip);
+  Result<void> await_agreement();
   void start_serving();
   void stop_serving();
 

@@ -29,6 +29,18 @@ Position end_of(const Holding* copy) {
   return copy == nullptr ? Position() : Position{copy->last().term(), copy->last().index()};
 }
 
+// A file may have only two copies, and they need not be on its group's members.
+void allow_for_lost_bytes(RecoveryPlan& plan) {
+  if (plan.old_heirs.size() + plan.left_out.size() < 2) return;
+  for (const auto& [name, time] : plan.old_heirs) {
+    if (time == 0) continue;
+    for (RecoveryPlan::Group& group : plan.groups | std::views::drop(kFirstNameGroup)) {
+      group.whole = false;
+      group.wall_time = std::min(group.wall_time, time);
+    }
+  }
+}
+
 }  // namespace
 
 RecoveryPlanner::RecoveryPlanner(Kernel& kernel, const ClusterKeys& keys,
@@ -95,6 +107,20 @@ Result<std::vector<const RecoveryPlanner::Found*>> RecoveryPlanner::await_all(
   }
 }
 
+Result<void> RecoveryPlanner::compare_progress(std::span<const Found* const> heirs, Instant deadline) {
+  for (const auto& [id, witness] : servers_) {
+    if (!witness.holdings) continue;
+    const auto& pairs = witness.holdings->testimony().progress();
+    for (int i = 0; i + 1 < pairs.size(); i += 2) {
+      if (const auto found = servers_.find(pairs[i]); found != servers_.end())
+        found->second.witnessed = std::max(found->second.witnessed, pairs[i + 1]);
+    }
+  }
+  for (const Found* heir : heirs)
+    servers_[heir->record.id()].holdings = WICK_TRY(ask(heir->record, {}, deadline));
+  return {};
+}
+
 Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span<const Found* const> heirs,
                                                         Instant deadline) {
   const Found& source = *std::ranges::max(
@@ -109,7 +135,7 @@ Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span
     const bool votes = among(newest->voters(), heir->record.id());
     voters += votes ? 1 : 0;
     if (copy == nullptr) continue;
-    sound_voters += votes && copy->trusted() ? 1 : 0;
+    sound_voters += votes && copy->trusted() && !heir->is_behind() ? 1 : 0;
     HoldingsQuery query;
     *query.add_sought() = copy->committed();
     if (std::ranges::count(WICK_TRY(ask(source.record, query, deadline)).found(), true) == 0) {
@@ -131,6 +157,8 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   constexpr uint64_t kSpread = 1 << 20;
   if (names.empty()) return fail(Code::invalid, "name the servers that are to go on");
   const std::vector<const Found*> heirs = WICK_TRY(await_all(names, deadline));
+  // Servers that have just started have not told each other yet whose disks are old.
+  WICK_TRY(compare_progress(heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime)));
   RecoveryPlan plan;
   // Two recoveries of one copy know nothing of each other, so the clock orders them. If it is wrong, servers
   // of different eras still ignore each other.
@@ -143,6 +171,8 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
     }
     if (std::ranges::count(heirs, &server) > 0) {
       *plan.era.add_heirs() = server.record;
+      if (server.holdings->was_old() || server.is_behind())
+        plan.old_heirs[server.record.name()] = server.holdings->started_with();
       for (const Holding& copy : server.holdings->copies()) {
         groups = std::max(groups, copy.last().group() + 1);
         for (const Testimony& one : copy.disputes())
@@ -159,8 +189,10 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
         WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
     // The servers have gone on from old copies, so their latest entries say nothing of where the loss begins.
     if (!plan.witnesses.empty()) fate = {group, fate.source};
+    if (!fate.whole) plan.era.add_doubted_groups(group);
     fate.source.empty() ? plan.era.add_lost_groups(group) : plan.era.add_groups(group);
   }
+  allow_for_lost_bytes(plan);
   if (plan.groups[kLocateGroup].source.empty()) {
     return fail(Code::not_found,
                 "none of these servers has a copy of the roster, so nothing was changed; "

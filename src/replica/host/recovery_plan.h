@@ -28,6 +28,9 @@ struct RecoveryPlan {
 
   std::vector<Group> groups;
   std::vector<LeftOut> left_out;
+  // The heirs that started with old data, and the time of that; 0 for a blank one. The newest copy of a group
+  // may name files whose bytes only these had.
+  std::map<std::string, int64_t> old_heirs;
   std::map<uint32_t, int64_t> witnesses;  // By address: the time of a missing change that each has seen.
   Era era;
 };
@@ -48,12 +51,17 @@ class RecoveryPlanner {
   struct Found {
     proto::ServerRecord record;
     std::optional<Holdings> holdings;  // Once it has answered.
+    uint64_t witnessed = 0;            // The most progress that another knew of before it was asked.
+
+    // It may not have heard of that yet.
+    bool is_behind() const { return holdings->has_testimony() && holdings->progress() < witnessed; }
   };
 
   void learn(const proto::ServerRecord& record, ServerId told_by = 0);
   void survey();
   const Found* running(const std::string& name) const;
   Result<std::vector<const Found*>> await_all(std::span<const std::string> names, Instant deadline);
+  Result<void> compare_progress(std::span<const Found* const> heirs, Instant deadline);
   Result<RecoveryPlan::Group> plan_group(GroupId group, std::span<const Found* const> heirs,
                                          Instant deadline);
   Result<Holdings> ask(const proto::ServerRecord& server, const HoldingsQuery& query, Instant deadline);

@@ -33,6 +33,13 @@ uint32_t version_on_disk(const Applied& applied, const PersistentState& persiste
   return version;
 }
 
+int64_t time_on_disk(const Applied& applied, const Log& log) {
+  for (uint64_t index = log.last().index; index > log.base().index; --index) {
+    if (const int64_t time = parse_record<Command>(log.at(index).data()).wall_time()) return time;
+  }
+  return applied.wall_time();
+}
+
 class ServerReplicas final : public Replicas, public ReplicaService {
  public:
   ServerReplicas(Kernel& kernel, Disk& disk, const ClusterKeys& keys, ServerId self, const Port& own_port,
@@ -94,12 +101,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
                                 std::move(terms[group]));
       host_.version.note(version_on_disk(applied[group], persistent[group]));
       persistent[group].behind = behind;
+      started_with_ = std::max(started_with_, time_on_disk(applied[group], persistent[group].log));
       persistent[group].heirs = eras_.heirs();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
     if (host_.version.is_too_old()) return fail(Code::invalid, host_.version.refusal());
     frame.clear_records();
     last_frame_ = frame;
+    was_old_ = behind;
     writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), witness_, members_);
     return {};
   }
@@ -184,6 +193,9 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   uint32_t version() const override { return host_.version.in_force(); }
   uint64_t era() const override { return eras_.number(); }
+  bool may_have_lost_changes(GroupId group) const override {
+    return among(eras_.era().doubted_groups(), group);
+  }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
   uint64_t progress() const override { return witness_.progress(); }
   bool is_outrun() const override { return outrun_ || rivals_.must_stop(); }
@@ -270,6 +282,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
                          members_[sought.group()]->raft().log().has_had({sought.term(), sought.index()}));
     }
     holdings.set_groups(host_.groups);
+    testify(*holdings.mutable_testimony(), true);
+    holdings.set_progress(witness_.progress());
+    holdings.set_was_old(was_old_);
+    holdings.set_started_with(started_with_);
     *holdings.mutable_era() = eras_.era();
     *holdings.mutable_servers() = roster_.servers();
     for (proto::ServerRecord& heard : peers_.records()) *holdings.add_servers() = std::move(heard);
@@ -336,6 +352,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   void distrust_disk() {
+    was_old_ = true;
     if (std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().trusted(); }))
       spdlog::warn(kOldDisk);
     for (const auto& member : in_use()) member->raft().distrust_disk();
@@ -477,7 +494,9 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   std::vector<std::unique_ptr<Member>> members_;
   std::unique_ptr<LogWriter> writer_;
   BatonRelay relay_{host_, witness_, members_};
-  Frame last_frame_;  // At the start, without its records.
+  Frame last_frame_;          // At the start, without its records.
+  int64_t started_with_ = 0;  // These two are as in `Holdings`.
+  bool was_old_ = false;
   std::function<void()> on_new_era_;
   bool running_ = false;
   bool has_heard_any_ = false;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
+#include <map>
 
 #include "client/leases/permits.h"
 #include "replica/leases/lease_table.h"
@@ -27,7 +27,20 @@ bool is_pass(const Capability& capability) {
 
 bool is_valid_by_its_hash(const ServerContext& context, const Capability& pass) {
   return context.keys.make(pass.object, 0, pass.rights) == pass &&
-         !context.session.permits().removed.contains(revocation_mark(sequence_of(pass.object)));
+         !context.session.permits().removed.doubts(sequence_of(pass.object));
+}
+
+Result<uint64_t> admit_pass(const ServerContext& context, const Capability& pass) {
+  if (pass == context.keys.server_pass()) return 0;
+  // A pass without `w` is refused, since that is what clients show to ports that may be a stranger's.
+  if (!is_pass(pass) || !pass.allows(kWrite))
+    return fail(Code::bad_capability, "the call shows no login of this cluster");
+  if (!is_valid_by_its_hash(context, pass)) {
+    WICK_TRY(busy_if_silent(
+        context.session.permits().check(pass, kind_of(pass.object), 0, context.loop().now() + kPatience)));
+  }
+  WICK_TRY(require_not_removed(context, sequence_of(pass.object)));
+  return sequence_of(pass.object);
 }
 
 class GroupRemovals final : public proto::RemovalsService, public StateMachine {
@@ -44,19 +57,22 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
   }
 
  private:
-  // A removal waits for the changes that were admitted before it. Any other call's answer is withheld if its
-  // account has been removed meanwhile.
+  // A removal or a renewal waits for the changes that were admitted before it. Any other call's answer is
+  // withheld if its login has ended meanwhile.
   Result<Message> serve(Call& call, const Server::Proceed& proceed) {
     const uint64_t account = WICK_TRY(admit_caller(context_, call));
+    const Capability pass = call.pass.value_or(call.capability);
     if (!call.id) {
       // Such a pass was judged under the locate group's lease, which no warrant of this group covers.
       if (call.reuse == Request::Reuse::wanted && !is_valid_by_its_hash(context_, *call.pass))
         call.reuse = Request::Reuse::no;
       Result<Message> reply = proceed(call);
       WICK_TRY(require_not_removed(context_, account));
+      if (has_been_replaced(context_, pass))
+        return fail(Code::bad_capability, "the login is not valid: it has been replaced");
       return reply;
     }
-    const auto change = changing_.insert(account);
+    const auto change = changing_.emplace_hint(changing_.end(), ++changes_, pass);
     const Finally ended([&] {
       changing_.erase(change);
       change_ended_.notify_all();
@@ -75,15 +91,21 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
       return unstored;
     }));
     if (!news.numbers().empty()) WICK_TRY(group_.commit(MachineId::removals, news.SerializeAsString(), {}));
-    const auto is_changing = [&](uint64_t account) { return changing_.contains(account); };
-    if (!change_ended_.wait_for([&] { return std::ranges::none_of(accounts.numbers(), is_changing); },
-                                context_.loop().now() + kPatience)) {
-      return fail(Code::busy, "a change by the account is still in progress");
-    }
+    WICK_TRY(await_changes_of_ended_logins());
     // An earlier call may have committed them, and still be waiting for the caches.
     if (!group_.leases().settle_all(WICK_TRY(group_.latest_index())))
       return fail(Code::not_here, "the group has changed its leader");
     return proto::Nothing();
+  }
+
+  Result<void> await_changes_of_ended_logins() {
+    const Instant deadline = context_.loop().now() + kPatience;
+    for (const auto& change : std::map(changing_)) {
+      if (admit_pass(context_, change.second)) continue;
+      if (!change_ended_.wait_for([&] { return !changing_.contains(change.first); }, deadline))
+        return fail(Code::busy, "a change by the account is still in progress");
+    }
+    return {};
   }
 
   Result<std::string> apply(Transaction& transaction, std::string_view command) override {
@@ -108,7 +130,8 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
   const ServerContext& context_;
   Group& group_;
   RemovedAccounts& removed_;
-  std::multiset<uint64_t> changing_;  // The account of each change in progress.
+  uint64_t changes_ = 0;
+  std::map<uint64_t, Capability> changing_;  // The pass of each change in progress.
   Signal change_ended_;
 };
 
@@ -124,17 +147,13 @@ Result<void> require_not_removed(const ServerContext& context, uint64_t account)
 }
 
 Result<uint64_t> admit_caller(const ServerContext& context, const Call& call) {
-  const Capability& pass = call.pass ? *call.pass : call.capability;
-  if (pass == context.keys.server_pass()) return 0;
-  // A pass without `w` is refused, since that is what clients show to ports that may be a stranger's.
-  if (!is_pass(pass) || !pass.allows(kWrite))
-    return fail(Code::bad_capability, "the call shows no login of this cluster");
-  if (!is_valid_by_its_hash(context, pass)) {
-    WICK_TRY(busy_if_silent(
-        context.session.permits().check(pass, kind_of(pass.object), 0, context.loop().now() + kPatience)));
-  }
-  WICK_TRY(require_not_removed(context, sequence_of(pass.object)));
-  return sequence_of(pass.object);
+  return admit_pass(context, call.pass ? *call.pass : call.capability);
+}
+
+bool has_been_replaced(const ServerContext& context, const Capability& pass) {
+  if (!context.session.permits().removed.doubts(sequence_of(pass.object))) return false;
+  const Result<uint64_t> admitted = admit_pass(context, pass);
+  return !admitted && admitted.error().code == Code::bad_capability;
 }
 
 std::unique_ptr<Hosted> host_removals(ServerContext& context) {

@@ -5,21 +5,20 @@
 #include <memory>
 #include <span>
 
+#include "client/leases/removed_accounts.h"
 #include "servers/common/context.h"
 
 namespace wick {
 
 // The caller's account, or 0 for a server. `bad_capability` unless it has shown a pass of an account that
-// still exists. It blocks only for a pass that is forged, or whose account has had a pass revoked.
+// still exists. It blocks only for a pass that is forged, or whose account is doubted.
 Result<uint64_t> admit_caller(const ServerContext& context, const Call& call);
 Result<void> require_not_removed(const ServerContext& context, uint64_t account);
+// Whether a pass that was once admitted is now known to have been revoked or replaced. It blocks likewise.
+bool has_been_replaced(const ServerContext& context, const Capability& pass);
 
 // Has every group but `locate`, whose calls all take a pass as their capability, admit its callers.
 std::unique_ptr<Hosted> host_removals(ServerContext& context);
-
-// Shutting this number out has the servers ask the locate group about every pass of the account. It is from
-// the top of the range, which accounts do not reach.
-constexpr uint64_t revocation_mark(uint64_t account) { return sequence_of(~account); }
 
 // Tells all those groups. Repeating it is harmless, so after an error, try again.
 Result<void> shut_out(const ServerContext& context, std::span<const uint64_t> accounts);

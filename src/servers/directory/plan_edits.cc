@@ -231,7 +231,8 @@ Step::Put& Planner::add_put_of_stored(const NameEdit& edit, EntryKind kind) {
 
 Result<void> Planner::take_claim(const NameEdit& edit, stored::Claim::Kind kind) {
   if (!edit.has_claim() && !plan_.steps.back().has_take()) return {};
-  *plan_.steps.back().mutable_claim() = WICK_TRY(new_claim(call_, edit.claim(), claimant_, kind));
+  *plan_.steps.back().mutable_claim() =
+      WICK_TRY(new_claim(names_.group(), call_, edit.claim(), claimant_, kind));
   return {};
 }
 

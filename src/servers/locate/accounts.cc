@@ -2,10 +2,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/leases/removed_accounts.h"
 #include "platform/encoding.h"
 #include "protocol/job_pass.h"
 #include "replica/skipped_numbers.h"
-#include "servers/common/callers.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -137,7 +137,9 @@ std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last) {
     } else if (has_had_a_pass_revoked(*record)) {
       removed.push_back(revocation_mark(last));
     }
-    last = std::max(last, number_at(view, gap_key(last)));
+    const uint64_t skipped_to =
+        last == last_number(view) ? skipped_numbers(view) : number_at(view, gap_key(last));
+    if (skipped_to > last) removed.push_back(loss_mark(std::exchange(last, skipped_to)));
   }
   return removed;
 }
@@ -192,6 +194,11 @@ Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys
                                      const Command::Renew& command) {
   const uint64_t number = WICK_TRY(account_number(transaction, command.name()));
   AccountRecord record = load_account(transaction, number).value_or(AccountRecord());
+  if (command.has_root()) {
+    leave_root(transaction, number, record.root(), true);
+    WICK_TRY(take_root(transaction, number, command.root()));
+    *record.mutable_root() = command.root();
+  }
   proto::Account account = describe(number, record);
   account.clear_kinds();
   for (const ObjectKind kind : {ObjectKind::file_pass, ObjectKind::run_pass}) {

@@ -7,6 +7,7 @@
 #include "client/connect/admin.h"
 #include "client/connect/settings.h"
 #include "platform/encoding.h"
+#include "protocol/gates.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -18,6 +19,7 @@ constexpr size_t kRemovedAtOnce = 64;
 std::string member_key(uint64_t fleet, const std::string& account) {
   return "e" + big_endian(fleet) + account;
 }
+std::string ban_key(uint64_t fleet, const std::string& account) { return "y" + big_endian(fleet) + account; }
 std::string removed_key(uint64_t fleet) { return "x" + big_endian(fleet); }
 
 AccountRecord record_of(View& view, uint64_t account) {
@@ -39,6 +41,9 @@ Result<uint64_t> check_admission(View& view, uint64_t fleet, const Command::Admi
   WICK_TRY(require_within(record, machine.ip()));
   if (const Result<void> valid = check_node_name(machine.name()); !valid)
     return fail(Code::invalid, "a processor's name " + valid.error().message);
+  if (view.get(ban_key(fleet, processor_account(machine.name()))))
+    return fail(Code::denied, fmt::format("{} has been expelled from this fleet, and needs another ticket",
+                                          machine.name()));
   const uint64_t account = account_number(view, processor_account(machine.name())).value_or(0);
   const proto::ClusterMap map = roster(view);
   const auto has_name = [&](const proto::ServerRecord& server) {
@@ -90,6 +95,8 @@ void leave_fleet(Transaction& transaction, uint64_t account, const AccountRecord
   if (record.fleet() == 0) return;
   transaction.erase(member_key(record.fleet(), record.name()));
   if (std::optional<AccountRecord> fleet = load_account(transaction, record.fleet())) {
+    if (is_open(Gate::fleet_bans, transaction.version()))
+      transaction.put(ban_key(record.fleet(), record.name()), {});
     fleet->set_members(fleet->members() - 1);
     store_account(transaction, record.fleet(), *fleet);
   }

@@ -10,6 +10,7 @@
 //   v ROOT              empty: a removed user's root that is still to be revoked
 //   e FLEET NAME        empty: the fleet's ticket admitted the account of that name
 //   x FLEET             empty: a removed fleet whose members are still to be removed
+//   y FLEET NAME        empty: the account of that name has been expelled from the fleet
 //   f GROUP             the Founders of a group that is not open yet
 //   c                   the last account number
 #pragma once
@@ -51,7 +52,8 @@ Result<std::vector<Capability>> job_passes(View& view, const ClusterKeys& keys, 
 Result<std::vector<Capability>> valid_passes(View& view, const ClusterKeys& keys, uint64_t pass);
 proto::AccountList accounts_after(View& view, std::string_view name);
 // Those of the next few numbers after `last` whose accounts have been removed, and the `revocation_mark` of
-// those that have had a pass revoked. Moves `last` on; nothing at the end.
+// those that have had a pass revoked, and a `loss_mark` where numbers were skipped. Moves `last` on; nothing
+// at the end.
 std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last);
 Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& keys,
                                    const proto::AccountRequest& request);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/gates.h"
 #include "protocol/group_counts.h"
 #include "protocol/port_proof.h"
 #include "protocol/retry.h"
@@ -180,14 +181,19 @@ Result<proto::GenerationPage> TableService::get_generations(Call& /*call*/,
   });
 }
 
+Result<void> TableService::check_root(const proto::Root& root) {
+  const uint64_t object = root.directory();
+  if (object == 0 || !root.own()) return {};
+  if (kind_of(object) != ObjectKind::directory || object == kRootDirectory ||
+      group_of(object) < kFirstNameGroup || group_of(object) >= open_groups(WICK_TRY(read_roster())))
+    return fail(Code::invalid, "a user's own root must be a directory that has a home");
+  return {};
+}
+
 Result<proto::Account> TableService::add_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
   WICK_TRY(group_.require_room());
-  if (const uint64_t root = request.root().directory(); root != 0 && request.root().own()) {
-    if (kind_of(root) != ObjectKind::directory || root == kRootDirectory ||
-        group_of(root) < kFirstNameGroup || group_of(root) >= open_groups(WICK_TRY(read_roster())))
-      return fail(Code::invalid, "a user's own root must be a directory that has a home");
-  }
+  WICK_TRY(check_root(request.root()));
   Command command;
   *command.mutable_add_account() = request;
   return commit<proto::Account>(call, command);
@@ -206,9 +212,14 @@ Result<proto::Account> TableService::remove_account(Call& call, const proto::Acc
 
 Result<proto::Account> TableService::renew_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
+  WICK_TRY(check_root(request.root()));
+  if (request.has_root() && !is_open(Gate::renewed_roots, group_.version()))
+    return fail(Code::invalid,
+                "this user's root has been replaced; upgrade every server first, or remove and add the user");
   mark_as_revoked(WICK_TRY(group_.query([&](View& view) { return account_number(view, request.name()); })));
   Command command;
   command.mutable_renew_account()->set_name(request.name());
+  if (request.has_root()) *command.mutable_renew_account()->mutable_root() = request.root();
   command.mutable_renew_account()->set_generation(context_.loop().random_below(INT64_MAX) + 1);
   Result<proto::Account> account = commit<proto::Account>(call, command);
   spread_soon();
@@ -268,6 +279,15 @@ void TableService::spread_removals() {
     std::ignore = retry({context_.loop(), kRemovalRetryPause}, finish, any_error);
     removed_.wait_for([&] { return removals_ != known; });
   }
+}
+
+Result<proto::Nothing> TableService::find_account(Call& call, const proto::Account& account) {
+  if (kind_of(call.object()) != ObjectKind::pool_pass)
+    return fail(Code::denied, "this needs a processor's pass");
+  return group_.query([&](View& view) -> Result<proto::Nothing> {
+    if (!load_account(view, account.number())) return fail(Code::not_found, "there is no such account");
+    return proto::Nothing();
+  });
 }
 
 Result<proto::AccountList> TableService::list_accounts(Call& call, const proto::AccountRequest& request) {

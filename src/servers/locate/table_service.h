@@ -37,6 +37,7 @@ class TableService final : public proto::LocateService {
   Result<proto::Account> remove_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> renew_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Nothing> finish_removals(Call& call, const proto::Nothing& request) override;
+  Result<proto::Nothing> find_account(Call& call, const proto::Account& account) override;
   Result<proto::AccountList> list_accounts(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Roster> get_roster(Call& call, const proto::Nothing& request) override;
   Result<proto::SharedSettings> get_settings(Call& call, const proto::Nothing& request) override;
@@ -51,6 +52,7 @@ class TableService final : public proto::LocateService {
   Result<proto::ClusterMap> read_roster();
   Result<std::string> proven(const proto::PortProof& proof) const;
   Result<void> require_roster();
+  Result<void> check_root(const proto::Root& root);
   Result<proto::Granted> admit_to_fleet(Call& call, const std::string& name);
   Result<void> disband_removed_fleets();
   Result<void> shut_out_removed();

@@ -6,6 +6,7 @@
 #include "client/leases/passes.h"
 #include "client/service/gateway_stream.h"
 #include "protocol/descriptor.h"
+#include "protocol/locate.wick.h"
 #include "protocol/shared_limit.h"
 #include "servers/process/order.h"
 #include "wick/entry.h"
@@ -25,6 +26,10 @@ constexpr const char* kGatewayName = "gateway";
 
 std::unexpected<Error> no_such_object() {
   return fail(Code::not_found, "the processor no longer has this process or segment");
+}
+
+uint64_t account_of(const std::string& pass) {
+  return sequence_of(Capability::from_wire(pass).value_or(Capability()).object);
 }
 
 }  // namespace
@@ -72,8 +77,9 @@ Result<Capability> Objects::make_segment(const std::string& owner, uint64_t size
   SharedLimit bytes{sandboxes_.memory() / kMemoryShareOfSegments};
   for (const auto& [number, object] : objects_) {
     if (!object.segment.memory) continue;
-    segments.count(1, object.owner == owner);
-    bytes.count(object.segment.size, object.owner == owner);
+    const bool is_own = account_of(object.owner) == account_of(owner);
+    segments.count(1, is_own);
+    bytes.count(object.segment.size, is_own);
   }
   if (segments.room() == 0)
     return fail(Code::no_space,
@@ -105,16 +111,26 @@ void Objects::watch_owners() {
     const std::vector owners(distinct.begin(), distinct.end());
     std::ignore = parallel_for(session_.loop(), owners.size(), owners.size(), [&](size_t index) {
       if (is_revoked(check_pass(session_, owners[index], ObjectKind::run_pass))) {
+        const bool removed = has_been_removed(account_of(owners[index]));
         std::erase_if(objects_, [&](const auto& each) {
           const Object& object = each.second;
           if (object.owner != owners[index]) return false;
-          if (object.process) discard(object.process, "its owner's login was revoked");
-          return true;
+          if (object.process && !object.process->ending())
+            discard(object.process, "its owner's login was revoked");
+          return removed;
         });
       }
       return Result<void>();
     });
   }
+}
+
+bool Objects::has_been_removed(uint64_t account) {
+  proto::Account sought;
+  sought.set_number(account);
+  const auto found = proto::LocateStub(session_.kernel())
+                         .find_account(pool_pass_, sought, {session_.loop().now() + kOwnerCheckInterval});
+  return !found && found.error().code == Code::not_found;
 }
 
 // A process that is dropped before its end would leave its segments grown and its files unsettled.

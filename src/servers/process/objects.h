@@ -21,8 +21,14 @@ inline std::unexpected<Error> change_in_doubt() {
 
 class Objects final : public Generations {
  public:
-  Objects(Session& session, Sandboxes& sandboxes, std::string node, const Port& port, const Mint& mint)
-      : session_(session), sandboxes_(sandboxes), node_(std::move(node)), port_(port), mint_(mint) {}
+  Objects(Session& session, Sandboxes& sandboxes, std::string node, const Capability& pool_pass,
+          const Port& port, const Mint& mint)
+      : session_(session),
+        sandboxes_(sandboxes),
+        node_(std::move(node)),
+        pool_pass_(pool_pass),
+        port_(port),
+        mint_(mint) {}
 
   // Checks the descriptor. The process is not an object yet.
   Result<std::shared_ptr<Process>> prepare(const proto::Descriptor& descriptor, std::optional<Fence> fence);
@@ -31,7 +37,8 @@ class Objects final : public Generations {
   void follow_job(uint64_t epoch, uint64_t generation);
   void forget(uint64_t object) { objects_.erase(object); }
 
-  // `owner` is a run pass. Once it is revoked, what was made with it is destroyed.
+  // `owner` is a run pass. Its processes end once it is revoked, and its segments once its account is
+  // removed.
   Result<Capability> spawn(const std::string& owner, const proto::Descriptor& descriptor,
                            std::optional<Fence> fence = std::nullopt);
   Result<Capability> make_segment(const std::string& owner, uint64_t size);
@@ -61,11 +68,13 @@ class Objects final : public Generations {
   void trim_spawned();
   Capability hand_out(const std::string& owner);
   void watch_owners();
+  bool has_been_removed(uint64_t account);
   void discard(const std::shared_ptr<Process>& process, std::string reason);
 
   Session& session_;
   Sandboxes& sandboxes_;
   std::string node_;
+  Capability pool_pass_;
   Port port_;
   Mint mint_;
   uint64_t next_object_ = kFirstOwnObject;

@@ -41,7 +41,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
       : ProcessService(Mint(secret)),
         session_(session),
         key_(PortKey::from_secret(random_secret(session.loop()))),
-        objects_(session, sandboxes, options.name, key_.port, mint()),
+        objects_(session, sandboxes, options.name, options.pool_pass, key_.port, mint()),
         pool_(session, objects_, options.pool_pass, describe_boot(sandboxes, options, secret)),
         pool_pass_(options.pool_pass),
         cluster_(options.cluster),

@@ -39,6 +39,7 @@ Result<void> Farm::open() {
   WICK_TRY(load_shares(journal, backlog));
   const std::vector<std::shared_ptr<Job>> steered = WICK_TRY(jobs.load());
   WICK_TRY(attempts.load());
+  WICK_TRY(hold_restored_jobs());
   steering.resume(steered);
   spawned.start();
   membership.start();
@@ -54,6 +55,26 @@ Result<void> Farm::open() {
     }
   });
   return {};
+}
+
+// Their tasks may have run, or been killed, in what a recovery has given up. Only a person can tell.
+Result<void> Farm::hold_restored_jobs() {
+  const std::string era = big_endian(context.replicas.era());
+  if (!context.replicas.may_have_lost_changes(kRunGroup) ||
+      WICK_TRY(journal.get_bytes(key(Table::held_in))) == era)
+    return {};
+  for (auto next = jobs.unfinished().begin(); next != jobs.unfinished().end();) {
+    const std::shared_ptr<Job> job = next->second;
+    if (!job->record.service()) {
+      job->record.set_paused(true);
+      job->record_changed = true;
+      jobs.changed(*job);
+    }
+    WICK_TRY(journal.pace());
+    next = jobs.unfinished().upper_bound(job->id());
+  }
+  journal.put(key(Table::held_in), era);
+  return journal.flush();
 }
 
 void Farm::close() {

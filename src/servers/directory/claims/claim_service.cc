@@ -32,7 +32,7 @@ Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& reque
     return fail(Code::invalid, "only a test can ignore others' locks");
   const auto kind =
       request.kind() == LockRequest::FLOCK ? stored::Claim::FLOCK_LOCK : stored::Claim::FCNTL_LOCK;
-  stored::Claim claim = WICK_TRY(new_claim(call, request.terms(), request.claimant(), kind));
+  stored::Claim claim = WICK_TRY(new_claim(names_.group(), call, request.terms(), request.claimant(), kind));
   claim.set_object(request.file());
   claim.set_number(request.number());
   *claim.add_ranges() = request.wanted();

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/claim_limits.h"
+#include "protocol/gates.h"
 #include "servers/directory/keys.h"
 
 namespace wick::directory {
@@ -21,8 +22,8 @@ stored::Claim::Kind kind_for(proto::ClaimTerms::Purpose purpose) {
 
 }  // namespace
 
-Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms, uint64_t claimant,
-                                stored::Claim::Kind kind) {
+Result<stored::Claim> new_claim(const Group& group, const Call& call, const proto::ClaimTerms& terms,
+                                uint64_t claimant, stored::Claim::Kind kind) {
   if (terms.id() == 0) return fail(Code::invalid, "a claim needs an id");
   stored::Claim claim;
   claim.set_id(terms.id());
@@ -38,7 +39,9 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_claimant(claimant != 0 ? claimant : terms.id());
   claim.set_port(WICK_TRY(Port::from_wire(terms.port())).wire());
   claim.set_address(call.from.packed());
-  claim.set_account(sequence_of(call.pass.value_or(call.capability).object));
+  const Capability pass = call.pass.value_or(call.capability);
+  claim.set_account(sequence_of(pass.object));
+  if (is_open(Gate::passes_in_claims, group.version())) claim.set_pass(pass.wire());
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
   if (kind == stored::Claim::RESERVATION) claim.set_part_of(terms.part_of());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());

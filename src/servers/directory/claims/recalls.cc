@@ -33,6 +33,11 @@ bool is_for_new_files(const stored::Claim& claim) {
          (claim.kind() == stored::Claim::RESERVATION && !hides_names(claim) && !claim.lapsed());
 }
 
+bool has_lost_its_login(const ServerContext& context, const stored::Claim& claim) {
+  const Result<Capability> pass = Capability::from_wire(claim.pass());
+  return !require_not_removed(context, claim.account()) || (pass && has_been_replaced(context, *pass));
+}
+
 }  // namespace
 
 Recalls::Recalls(NameGroup& names)
@@ -175,9 +180,7 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
   for (Duration silence(before.nanoseconds()); silence < kClaimSilence;) {
     if (!names_.group().leading()) return held_up();
     if (silence >= kSilenceStep) WICK_TRY(note(silence));
-    if (names_.claims().find(claim.id()) == nullptr ||
-        !require_not_removed(names_.context(), claim.account()))
-      break;
+    if (has_lost_its_login(names_.context(), claim) || names_.claims().find(claim.id()) == nullptr) break;
     const Instant began = loop.now();
     const Address address = address_of(claim);
     kernel.hint(port, address);
