@@ -348,6 +348,24 @@ TEST(Eras, TheLossIsDatedFromTheOldestOfBackupsThatWereMadeInTurn) {
   });
 }
 
+TEST(Eras, HistoriesThatPartWhileTheOperatorIsAskedAreRefused) {
+  Rig rig;
+  rig.run(1, [&](Rig::Client& client) {
+    rig.machine(1).remember_disk();
+    grow(rig, client, 3);
+    const auto part = [&] {
+      stop_all(rig);
+      go_back(rig, 1);
+      rig.start(1);
+      must(client.add(kFirstNameGroup));
+      for (const ServerId server : {2, 3}) rig.start(server);
+      rig.loop().sleep_for(1s);
+    };
+    EXPECT_CODE(rig.recover({1, 2, 3}, 30s, part), Code::version_conflict);
+    EXPECT_EQ(rig.node(2).replicas->era(), 0);
+  });
+}
+
 TEST(Eras, ServersWithDifferentHistoriesCannotBeNamedTogether) {
   Rig rig;
   rig.run(1, [&](Rig::Client& client) {

@@ -201,7 +201,41 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   return plan;
 }
 
+// The servers go on running while the operator reads the plan, and until each has entered the era.
+Result<void> RecoveryPlanner::check_histories(const RecoveryPlan& plan, bool has_begun, Instant deadline) {
+  deadline = std::max(deadline, kernel_.loop().now() + kAnswerTime);
+  std::vector<const Found*> heirs;
+  for (const proto::ServerRecord& heir : plan.era.heirs()) {
+    Result<Holdings> now = ask(heir, {}, deadline);
+    if (!now) {
+      return fail(has_begun ? Code::outcome_unknown : Code::unavailable,
+                  fmt::format("{} has stopped answering; {}", heir.name(),
+                              has_begun ? "see `wick status`" : "nothing was changed"));
+    }
+    heirs.push_back(&(servers_[heir.id()] = {heir, std::move(*now)}));
+  }
+  for (const RecoveryPlan::Group& planned : plan.groups) {
+    const Result<RecoveryPlan::Group> now = plan_group(planned.id, heirs, deadline);
+    const std::string name = group_name(planned.id);
+    if (has_begun && !now && now.error().code == Code::version_conflict) {
+      return fail(Code::incomplete,
+                  fmt::format("the servers have two histories of {}; give the command again, "
+                              "with only those whose history is to go on",
+                              name));
+    }
+    if (has_begun) continue;
+    if (!now) return fail(now.error());
+    if (planned.source.empty() && !now->source.empty()) {
+      return fail(Code::version_conflict,
+                  fmt::format("{} has a copy of {} by now, so nothing was changed; give the command again",
+                              now->source, name));
+    }
+  }
+  return {};
+}
+
 Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadline) {
+  WICK_TRY(check_histories(plan, false, deadline));
   Loop& loop = kernel_.loop();
   const auto& heirs = plan.era.heirs();
   WICK_TRY(parallel_for(loop, heirs.size(), heirs.size(), [&](size_t index) -> Result<void> {
@@ -221,7 +255,7 @@ Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadli
         if (copy.leading()) leaderless.erase(copy.last().group());
       }
     }
-    if (leaderless.empty()) return {};
+    if (leaderless.empty()) return check_histories(plan, true, deadline);
   }
   return fail(Code::outcome_unknown,
               fmt::format("the recovery has begun, but {} has no leader yet; see `wick status`",
