@@ -4,6 +4,8 @@ from cluster import ClusterTest, eventually
 
 import wick
 
+SERVERS = {f"s{number}" for number in range(8)}
+
 
 class LostGroups(ClusterTest):
     shape = {"servers": 8, "processors": 1}
@@ -12,6 +14,8 @@ class LostGroups(ClusterTest):
         cluster = self.cluster
         cluster.run("user", "add", "ann")
         cluster.run("server", "groups", 16)
+        for _ in range(2):
+            cluster.run("recover", *SERVERS, "--yes", "--timeout", 120)
         system = self.enterContext(wick.connect(cluster.dir))
 
         def group_of(path: str) -> int:
@@ -30,14 +34,15 @@ class LostGroups(ClusterTest):
         needed = [groups[number] for number in (0, 1, 2, group_of("/users"), group_of("/users/ann"))]
         victim = max(number for number, members in enumerate(groups) if members not in needed)
         lost = make_folder_in(victim, "/show")
-        survivors = {f"s{number}" for number in range(8)} - groups[victim]
+        survivors = SERVERS - groups[victim]
         cluster.run("fault", "kill", *groups[victim])
 
         told = cluster.json("recover", *survivors, "--yes", "--timeout", 120)["groups"]
         self.assertEqual(len(told), len(groups))
         self.assertEqual((told[victim]["from"], told[victim]["may_lose_after"]), (None, 0))
         self.assertIn("/show", [each["path"] for each in cluster.json("fsck", status=1)["problems"]])
-        make_folder_in(victim, "/later")
+        # Debts and the salvage rely on numbers that only rise.
+        self.assertGreater(str(make_folder_in(victim, "/later")), str(lost))
         self.assertRaises(wick.Error, system.list, lost)
         cluster.run("rm", "-r", "/show")
         cluster.run("kill", cluster.text("submit", "--", "sleep", 200))
@@ -45,3 +50,22 @@ class LostGroups(ClusterTest):
         for name in groups[victim]:
             cluster.run("node", "expel", name)
         cluster.run("fsck")
+
+
+class LostRunGroup(ClusterTest):
+    shape = {"servers": 8, "processors": 1}
+
+    def test_its_new_jobs_pass_the_old_fences(self) -> None:
+        cluster = self.cluster
+        for _ in range(2):
+            cluster.run("recover", *SERVERS, "--yes", "--timeout", 120)
+        job = cluster.text("submit", "--", "sh", "-c", "echo started; exec sleep 600")
+        eventually(lambda: cluster.text("logs", job, status=None) == "started", 120)
+        cluster.run("fault", "kill", "p0")
+        cluster.run("node", "start", "p0")
+        cluster.run("wait", job, status=None)
+        lost = set(cluster.json("status", "--wait")["groups"][1]["members"])
+        cluster.run("fault", "kill", *lost, "p0")
+        cluster.run("recover", *(SERVERS - lost), "--yes", "--timeout", 120)
+        cluster.run("node", "start", "p0")
+        cluster.run("run", "--", "sh", "-c", "echo saved > /wick/file")

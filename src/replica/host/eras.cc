@@ -132,6 +132,7 @@ void Eras::ask(ServerId server) {
 Heirs Eras::heirs() const {
   Heirs heirs{era_.heirs().empty() ? 0 : number()};
   for (const proto::ServerRecord& heir : era_.heirs()) heirs.servers.push_back(heir.id());
+  heirs.first_skip = era_.first_skip();
   return heirs;
 }
 

@@ -41,6 +41,11 @@ void allow_for_lost_bytes(RecoveryPlan& plan) {
   }
 }
 
+// Groups skip at the same events, give or take a few, and the largest skip is a third above the mean.
+uint64_t more_than_any_group_skipped(uint64_t most_known) {
+  return most_known + most_known / 3 + 8 * kLeastSkip;
+}
+
 }  // namespace
 
 RecoveryPlanner::RecoveryPlanner(Kernel& kernel, const ClusterKeys& keys,
@@ -164,10 +169,15 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   // of different eras still ignore each other.
   uint64_t latest = std::max<int64_t>(kernel_.loop().wall_time(), 0);
   uint32_t groups = kFoundedGroups;
+  uint64_t skipped = 0;
   for (const auto& [id, server] : servers_) {
     if (server.holdings) {
       latest = std::max(latest, server.holdings->era().number());
       groups = std::max(groups, server.holdings->groups());
+      skipped = std::max(skipped, server.holdings->most_skipped());
+      // A group that was founded again earlier is far ahead of the others, and may be lost again.
+      if (const uint64_t earlier = server.holdings->era().first_skip(); earlier != 0)
+        plan.era.set_first_skip(std::max(plan.era.first_skip(), earlier + 2 * kLeastSkip));
     }
     if (std::ranges::count(heirs, &server) > 0) {
       *plan.era.add_heirs() = server.record;
@@ -192,6 +202,8 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
     if (!fate.whole) plan.era.add_doubted_groups(group);
     fate.source.empty() ? plan.era.add_lost_groups(group) : plan.era.add_groups(group);
   }
+  if (!plan.era.lost_groups().empty())
+    plan.era.set_first_skip(more_than_any_group_skipped(std::max(skipped, plan.era.first_skip())));
   allow_for_lost_bytes(plan);
   if (plan.groups[kLocateGroup].source.empty()) {
     return fail(Code::not_found,

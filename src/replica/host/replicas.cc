@@ -13,6 +13,7 @@
 #include "replica/host/log_spool.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
+#include "replica/skipped_numbers.h"
 #include "replica/storage/log_writer.h"
 
 namespace wick::replica {
@@ -271,9 +272,21 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return proto::Nothing();
   }
 
+  uint64_t most_skipped() {
+    uint64_t most = 0;
+    for (const auto& member : in_use()) {
+      std::ignore = member->read_stale([&](View& view) -> Result<void> {
+        most = std::max(most, skipped_numbers(view));
+        return {};
+      });
+    }
+    return most;
+  }
+
   Result<Holdings> show_holdings(Call& /*call*/, const HoldingsQuery& query) override {
     if (!running_) return fail(Code::busy);
     Holdings holdings;
+    if (query.sought().empty()) holdings.set_most_skipped(most_skipped());
     for (const auto& member : in_use()) {
       if (!member->raft().log().blank()) *holdings.add_copies() = member->holding();
     }

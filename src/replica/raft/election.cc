@@ -13,8 +13,6 @@ constexpr Duration kStagger = 20ms;
 constexpr Duration kTrialTime = 40ms;
 constexpr Duration kElectionTime = 120ms;
 constexpr Duration kLongQuiet = 10s;
-// More than a group can have given out while one of its members was behind.
-constexpr uint64_t kLeastSkip = 1 << 30;
 
 // `quiet` is by another member's clock. That may time a part of the wait for a lease, since `usable_part`
 // allows for the fastest clock throughout.
@@ -137,7 +135,8 @@ void Raft::lead(Instant now) {
   // A group that is founded after a recovery may have had an earlier life, in what was given up.
   const bool is_founded_again = log_.last().term == 0 && log_.members().era() != 0;
   // The size is random, since the entries that are lost may have had a skip of their own.
-  if (gone_back() || is_founded_again || owes_skip_) opening.set_skip(kLeastSkip + random_() % kLeastSkip);
+  if (gone_back() || is_founded_again || owes_skip_)
+    opening.set_skip((is_founded_again ? heirs_.first_skip : 0) + kLeastSkip + random_() % kLeastSkip);
   if (std::exchange(owes_skip_, false)) skipped_at_ = {term_, log_.last().index + 1};
   log_.append(std::move(opening));
   term_start_ = log_.last().index;

@@ -21,6 +21,8 @@
 namespace wick::replica {
 
 inline constexpr Instant kLongAgo = Instant{} - 24h;
+// More than a group can have given out while one of its members was behind.
+inline constexpr uint64_t kLeastSkip = 1 << 30;
 
 // The servers that the operator last told to go on without the rest, which began an era. A group has *gone
 // back* for as long as its members are from an earlier one. Only heirs then count towards its majorities, and
@@ -28,6 +30,7 @@ inline constexpr Instant kLongAgo = Instant{} - 24h;
 struct Heirs {
   uint64_t era = 0;
   std::vector<ServerId> servers;
+  uint64_t first_skip = 0;  // As in `Era`.
 };
 
 // What a member finds on its disk.

@@ -10,6 +10,7 @@
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "protocol/retry.h"
+#include "replica/skipped_numbers.h"
 #include "servers/run/endings.h"
 #include "servers/run/keys.h"
 #include "servers/run/preemption.h"
@@ -74,7 +75,11 @@ Attempts::Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Bac
 
 Result<void> Attempts::load() {
   const std::optional<std::string> lead = WICK_TRY(journal_.get_bytes(key(Table::lead)));
-  last_epoch_ = (journal_.reign() + (lead ? get_big_endian<uint64_t>(lead->data()) : 0)) * kFirstEpoch;
+  const uint64_t stored_lead = lead ? get_big_endian<uint64_t>(lead->data()) : 0;
+  // The name groups may have fences from reigns that this group has lost.
+  const uint64_t least_lead = in_small_steps(journal_.skipped());
+  if (least_lead > stored_lead) journal_.put(key(Table::lead), big_endian(least_lead));
+  last_epoch_ = (journal_.reign() + std::max(stored_lead, least_lead)) * kFirstEpoch;
   WICK_TRY(journal_.scan_all(key(Table::placement), [&](std::string_view, std::string_view bytes) {
     const auto record = parse_record<stored::Placement>(bytes);
     const std::shared_ptr<Job>& job = jobs_.unfinished().at(record.job());
