@@ -125,6 +125,17 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
         Result<RecoveryPlan> recovered = fail(Code::unavailable);
         while (!recovered && recovered.error().code != Code::version_conflict)
           recovered = rig.recover(up_to(founders), 3s, look);
+        if (!recovered) {
+          // Histories part only if a founder has caught up from a later server while others went on alone.
+          // The operator then puts the copies back once more, with the later servers off.
+          look();
+          ASSERT_TRUE(caught_up) << recovered.error().message;
+          faults.join();
+          stop_all(rig);
+          for (ServerId server = 1; server <= founders; ++server) go_back(rig, server);
+          caught_up = false;
+          recovered = rig.recover(up_to(founders));
+        }
         ASSERT_TRUE(recovered) << recovered.error().message;
         try_to_add(client, acknowledged);
         faults.join();

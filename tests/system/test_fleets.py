@@ -4,7 +4,7 @@ import os
 import socket
 from unittest import mock
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from deployment import MachinesTest
 
 import wick
@@ -30,6 +30,16 @@ class Fleets(MachinesTest):
         eventually(lambda: not self.first.json("pool")["processors"])
         self.assertIn("expelled", self.new_cluster().error("join", ticket, "--address", self.next_address()))
         self.assertIn("no fleet", self.first.error("node", "expel", "--fleet", "blades"))
+
+    @known_bug("an expelled machine of a fleet can join under another name")
+    def test_an_expelled_machine_cannot_take_another_name(self):
+        ticket, address = self.first.scratch / "fleet.ticket", self.next_address()
+        self.first.run("ticket", "processor", "--fleet", "blades", ticket)
+        join = ("join", ticket, "--address", address, "--no-start", "--name")
+        self.new_cluster().run(*join, "blade")
+        self.first.run("node", "expel", "blade")
+        self.assertIn("expelled", self.new_cluster().error(*join, "blade"))
+        self.new_cluster().error(*join, "other")
 
     def test_of_two_machines_that_found_a_name_free_only_one_succeeds(self):
         ticket = self.first.scratch / "fleet.ticket"

@@ -3,7 +3,7 @@
 import re
 import shutil
 
-from cluster import Cluster, ClusterTest
+from cluster import Cluster, ClusterTest, known_bug
 from test_accepting_old_data import FOUNDERS
 
 import wick
@@ -68,3 +68,10 @@ class TrialCopy(ClusterTest):
         for host in range(1, 9):
             self.real.run("recover", "--excuse", f"127.0.0.{host}", "--yes")
         self.assertLess(next_job() - first, 2**32 + 10)
+
+    @known_bug("a machine that has been to a copy stops a cluster that has restarted since")
+    def test_it_stops_nobody_else(self) -> None:
+        laptop = self.visit_the_copy()
+        self.real.run("up")
+        laptop.error("ls", "/", "--timeout", 2)
+        self.real.run("mkdir", "/served", "--timeout", 2)

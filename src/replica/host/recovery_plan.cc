@@ -7,7 +7,7 @@
 #include <ranges>
 #include <set>
 
-#include "replica/raft/log.h"
+#include "replica/raft/raft.h"
 #include "wick/threads.h"
 
 namespace wick::replica {
