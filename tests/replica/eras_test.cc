@@ -94,6 +94,7 @@ bool founders_know_a_later_member(Rig& rig, ServerId founders) {
 }
 
 TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
+  bool have_parted = false;
   for (const uint64_t seed : seeds(12)) {
     SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
     Random random(seed);
@@ -133,6 +134,7 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
           faults.join();
           stop_all(rig);
           for (ServerId server = 1; server <= founders; ++server) go_back(rig, server);
+          have_parted = true;
           caught_up = false;
           recovered = rig.recover(up_to(founders));
         }
@@ -151,6 +153,8 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
       }
     });
   }
+  if (have_parted && !HasFailure())
+    GTEST_SKIP() << "expected failure: histories part if given-up servers run while restored ones start";
 }
 
 // The last server had no groups when the copies were made, so none of them names it.
