@@ -16,7 +16,6 @@ constexpr Duration kThirdReceiptLife = 5s;
 // This ends well before a silent writer's holders are no longer counted, so an upload is always in one count.
 constexpr Duration kTendedFor = kSealedIdleTime - 10s;
 constexpr size_t kMaxUploads = 1 << 20;
-constexpr Duration kAwaitCheckPeriod = 5ms;
 constexpr size_t kTidyPage = 256;
 constexpr size_t kRowsPerTurn = 1024;
 
@@ -260,6 +259,7 @@ Result<void> Holdings::put(const BlobId& blob, std::span<const Chunk> chunks, Ne
   WICK_TRY(keep(blob));
   const ShelfPointer shelf = WICK_TRY(shelf_for_chunks(blob, room_for(chunks), need));
   WICK_TRY(append(*shelf, records_of(blob, chunks), lane, need));
+  ++puts_;
   chunks_put_.notify_all();
   return {};
 }
@@ -273,10 +273,10 @@ Result<bool> Holdings::await_chunks(const BlobId& blob, std::span<const Hash> ha
     return false;
   };
   for (const Hash& hash : hashes) {
-    while (!WICK_TRY(is_here(hash))) {
+    // The lookup may block, and the chunk may come meanwhile.
+    for (uint64_t seen = puts_; !WICK_TRY(is_here(hash)); seen = puts_) {
       if (loop_.now() >= deadline) return false;
-      // The wait is short, because the lookup above may have blocked, and so missed the signal.
-      chunks_put_.wait(std::min(deadline, loop_.now() + kAwaitCheckPeriod));
+      chunks_put_.wait_for([&] { return puts_ != seen; }, deadline);
     }
   }
   return true;

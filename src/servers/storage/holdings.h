@@ -154,6 +154,7 @@ class Holdings {
   std::map<BlobId, Instant> awaited_until_;  // Large uploads whose writers are silent.
   std::unordered_set<BlobId, FirstWord> locked_;
   Signal unlocked_;
+  uint64_t puts_ = 0;
   Signal chunks_put_{loop_};
   std::vector<Trail> trails_ = std::vector<Trail>(1 << 14);
   Gatherer gatherer_{loop_, shelves_};
