@@ -258,7 +258,12 @@ TEST(Mending, IsNotRepeatedWhileTheSearchForCopiesWaits) {
         for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
         // The search takes many round trips, so it has not asked s6 by the time that all groups are led.
         const Duration usual_delay = std::exchange(cluster.world().network().delay, 20ms);
-        cluster.recover({"s0", "s1", "s2", "s3", "s6"});
+        Threads recovery(cluster.loop());
+        recovery.spawn([&] { cluster.recover({"s0", "s1", "s2", "s3", "s6"}); });
+        for (GroupId group = 0; group < kFoundedGroups; ++group) cluster.leader(group);
+        // All that is left of the recovery is to compare the histories once more, and the search would outrun
+        // that.
+        recovery.cancel();
         cluster.kill("s6");
         cluster.world().network().delay = usual_delay;
         cluster.loop().sleep_for(30s);

@@ -164,7 +164,7 @@ class RulesTest(MountTest):
         self.cluster.run("fault", "partition", "w0")
         try:
             writer.communicate(b"\n")
-            (self.b / "replaced").write_text("later")
+            shell("printf later > new; mv new replaced", self.b)
         finally:
             self.cluster.run("fault", "heal")
         eventually(lambda: shell("cat errors log || true", self.b) == "logged\nlogged\n")
