@@ -29,8 +29,12 @@ enum class Gate : ProtocolVersion {
   renewed_roots = 5,
   // A claim records its holder's pass.
   passes_in_claims = 5,
-  // A fleet does not admit a name again that has been expelled from it.
+  // A fleet does not admit a name or an address again that has been expelled from it.
   fleet_bans = 5,
+  // An object's first generation depends on the numbers that its group has skipped.
+  first_generations = 5,
+  // An account records which join has used its ticket.
+  repeatable_joins = 5,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }
