@@ -21,6 +21,8 @@ enum class Gate : ProtocolVersion {
   handovers = 5,
   // A transaction holds up to `kMostNamedTogether` names of one directory.
   outputs_with_journals = 5,
+  // An outdated mark records its attempt's other changes, and an intent its output's attributes.
+  trails_and_previews = 5,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
   // Servers ask each other about link sets, to check and mend them.
