@@ -10,7 +10,6 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       connection(connection),
       device(options.place ? options.place->device : ""),
       processes(loop, options.proc_descriptor, options.for_job),
-      lock_holders(processes, options.place),
       inodes(user.login.root, options.uid, options.gid),
       kernel_cache(user.session.leases(), inodes, processes, connection.session(),
                    options.uid != 0 || options.for_job),

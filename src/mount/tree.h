@@ -22,7 +22,6 @@
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/link_removals.h"
-#include "mount/fuse/lock_holders.h"
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/retries.h"
@@ -44,7 +43,6 @@ struct Tree {
   Connection& connection;
   std::string device;  // MAJOR:MINOR, unless it is a job's.
   Processes processes;
-  LockHolders lock_holders;
   Inodes inodes;
   KernelCache kernel_cache;
   KernelTurns kernel_turns;

@@ -115,26 +115,27 @@ class Mount:
         subprocess.run(["wick", "unmount", "--lazy", self.folder], check=True)
         self.folder.rmdir()
 
-    def do(self, call: Callable[..., Any], *paths: str) -> Any:
+    def do(self, call: Callable[..., Any], *paths: str, eio: str = "unknown") -> Any:
+        """`EIO` is definite for one change, but a call that makes several may have made the earlier ones."""
         try:
             return call(*(self.folder / path.lstrip("/") for path in paths))
         except OSError as error:
-            outcomes = {errno.EIO: "unknown", errno.ENOENT: "not_found", errno.ENOSPC: "no_space",
-                        errno.EEXIST: "exists", errno.ESTALE: "stale"}
+            outcomes = {errno.ETIMEDOUT: "unknown", errno.EIO: eio, errno.ENOENT: "not_found",
+                        errno.ENOSPC: "no_space", errno.EEXIST: "exists", errno.ESTALE: "stale"}
             raise Failed(outcomes.get(error.errno or 0, f"errno {error.errno}"), str(error)) from None
 
     def put(self, path: str, data: bytes) -> int | None:
-        self.do(lambda file: file.write_bytes(data), path)
+        self.do(lambda file: file.write_bytes(data), path, eio="unavailable")
         return None
 
     def get(self, path: str) -> Reading:
         return self.do(Path.read_bytes, path), None
 
     def unlink(self, path: str) -> None:
-        self.do(os.unlink, path)
+        self.do(os.unlink, path, eio="unavailable")
 
     def rename(self, old: str, new: str) -> None:
-        self.do(os.rename, old, new)
+        self.do(os.rename, old, new, eio="unavailable")
 
     def die_writing(self, path: str) -> None:
         self.do(lambda file: subprocess.run(["bash", "-c", DEATH, file], capture_output=True), path)

@@ -23,7 +23,7 @@ STUDIO_PROCESSORS, JOBS_PER_MINUTE, CALLS_PER_SECOND = 700, 2000, 60_000
 def outcome_of(failure: dict[str, Any]) -> str:
     """A job that ran and failed must say that it could not reach the servers, or that they had no room."""
     if failure["code"] == "io" and any(sign in failure["message"] for sign in (
-            os.strerror(errno.EIO), os.strerror(errno.ENOSPC), "with status 125")):
+            *map(os.strerror, (errno.EIO, errno.ETIMEDOUT, errno.ENOSPC)), "with status 125")):
         return "unknown"
     return str(failure["code"]).removeprefix("outcome_")
 

@@ -16,7 +16,8 @@ from system import HERE
 PATIENCE = 200  # Seconds. No fault lasts nearly as long.
 # What Python and SQLite say when the servers are out of reach or full. Any other failure is a breach.
 SIGNS = {os.strerror(errno.EIO): "unknown", "disk I/O error": "unknown", "unable to open database": "unknown",
-         "database is locked": "timeout", os.strerror(errno.ENOSPC): "no_space", "disk is full": "no_space"}
+         "database is locked": "timeout", os.strerror(errno.ENOSPC): "no_space", "disk is full": "no_space",
+         os.strerror(errno.ETIMEDOUT): "unknown"}
 
 
 def program(name: str, *arguments: object) -> list[str]:

@@ -144,7 +144,7 @@ class HardLinks(MountTest):
                         os.rename(mount / folder / prefix, mount / folders[0] / f"{prefix}-moved")
                         os.unlink(mount / folders[0] / f"{prefix}-moved")
                     except OSError as error:
-                        self.assertIn(error.errno, (errno.EIO, errno.EEXIST))
+                        self.assertIn(error.errno, (errno.EIO, errno.ETIMEDOUT, errno.EEXIST))
 
         with ThreadPoolExecutor() as pool:
             churners = [pool.submit(churn, self.a, "a"), pool.submit(churn, self.b, "b")]

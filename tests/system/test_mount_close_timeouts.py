@@ -18,7 +18,7 @@ class CloseTimeouts(MountTest):
         self.addCleanup(self.cluster.run, "fault", "heal")
         self.assertEqual(writer(during), "ok")
         began = time.monotonic()
-        self.assertEqual(writer("f.close()"), "EIO")
+        self.assertEqual(writer("f.close()"), "ETIMEDOUT")
         self.assertLess(time.monotonic() - began, 2 * TIMEOUT)
 
     def test_behind_a_logs_own_save(self):

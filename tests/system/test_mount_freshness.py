@@ -149,14 +149,15 @@ class FreshnessTest(MountTest):
         self.cluster.run("fault", "partition", "w1")
         time.sleep(0.3)
         (self.a / "f").write_text("newer")
-        for call in ((folder / "f").stat, lambda: os.close(draft)):
-            with failing_with(self, errno.EIO):
-                call()
+        with failing_with(self, errno.EIO):
+            (folder / "f").stat()
+        with failing_with(self, errno.ETIMEDOUT):
+            os.close(draft)
         self.cluster.run("fault", "heal")
         eventually(lambda: os.access(folder / "f", os.R_OK))
         self.assertEqual([(folder / name).read_text() for name in ("f", "kept")], ["newer", "old\n"])
 
-    def test_a_process_queued_behind_anothers_call_can_be_killed(self) -> None:
+    def test_a_process_queued_behind_anothers_call_dies_once_that_ends(self) -> None:
         _, folder = self.new_mount("w1", "--timeout", "10m")
         (self.a / "f").touch()
         inside = os.open(folder, os.O_PATH)
@@ -179,8 +180,9 @@ class FreshnessTest(MountTest):
             time.sleep(3)
             self.assertIsNone(holder.poll())
             victim.kill()
-            self.assertEqual(victim.wait(20), -signal.SIGKILL)
-            self.assertEqual(holder.wait(20), 1)
+            self.assertRaises(subprocess.TimeoutExpired, holder.wait, 1)
+            holder.terminate()
+            self.assertEqual([victim.wait(20), holder.wait(20)], [-signal.SIGKILL, -signal.SIGTERM])
 
     def test_only_ending_signals_interrupt_a_call_that_waits(self) -> None:
         _, folder = self.new_mount("w1", "--timeout", "10m")

@@ -202,7 +202,7 @@ class LostLocks(MountTest):
         if is_wanted:
             self.take_lock_elsewhere()
             self.cluster.run("fault", "heal")
-        self.assertEqual(holder.answer(), "EIO")
+        self.assertEqual(holder.answer(), "EIO" if is_wanted else "ETIMEDOUT")
         self.cluster.run("fault", "heal")
         eventually(lambda: bystander("os.listdir()") == "ok")
         self.assertEqual(bystander("log.write(b'two'); log.close()"), "ok")

@@ -3,13 +3,14 @@
 import errno
 import os
 import shutil
+import signal
 import subprocess
 import unittest
 from pathlib import Path
 from typing import Any
 
 from cluster import Word, eventually, known_bug
-from mounts import MountTest, shell
+from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
 
 
@@ -92,8 +93,7 @@ class PathsTest(MountTest):
     def test_dots_do_not_lead_through_a_directory_of_mode_0(self):
         self.job("mkdir shut; chmod 0 shut; touch f; ! cat shut/../f")
 
-    @known_bug("a change that certainly was not made gives EIO, as does one that may have been")
-    def test_a_change_that_never_reached_the_servers_does_not_give_eio(self):
+    def test_a_change_that_never_reached_the_servers_gives_eio(self):
         _, folder = self.new_mount("w0", "--timeout", "3s")
         self.cluster.run("fault", "partition", "w0")
         self.addCleanup(self.cluster.run, "fault", "heal")
@@ -101,7 +101,18 @@ class PathsTest(MountTest):
         look = 'LC_ALL=C stat "$1" 2>&1 || true'
         eventually(lambda: os.strerror(errno.ENOENT) not in shell(look, Path("/"), folder / "d"))
         made = subprocess.run(["mkdir", folder / "d"], capture_output=True, text=True)
-        self.assertNotIn(os.strerror(errno.EIO), made.stderr)
+        self.assertIn(os.strerror(errno.EIO), made.stderr)
+
+    def test_one_whose_answer_is_lost_gives_etimedout(self):
+        (self.b / "f").write_text("text")
+        mount, folder = self.new_mount("w0", "--timeout", "3s")
+        mount.statuses.append(123)
+        with open(folder / "f") as file:
+            os.fchmod(file.fileno(), 0o640)
+            self.cluster.run("fault", "partition", "s0,s1,s2,w1,p0", "--one-way")
+            self.addCleanup(self.cluster.run, "fault", "heal")
+            with failing_with(self, errno.ETIMEDOUT):
+                os.fchmod(file.fileno(), 0o600)
 
     def start_until(self, command: list[Word], cwd: Path | str, state: str) -> "subprocess.Popen[bytes]":
         process = subprocess.Popen(list(map(str, command)), cwd=cwd, stderr=subprocess.DEVNULL)
@@ -111,7 +122,7 @@ class PathsTest(MountTest):
         return process
 
     def test_killing_a_process_that_waits_for_one_mount_fails_no_call_on_another(self) -> None:
-        here, there = (self.new_mount("w1", "--timeout", "10m")[0].path for _ in range(2))
+        here, there = (self.new_mount("w1", "--timeout", timeout)[0].path for timeout in ("10m", "5s"))
         self.cluster.run("fault", "partition", "w1")
         self.addCleanup(self.cluster.run, "fault", "heal")
         bystander = self.start_until(["mkdir", here / "bystander"], "/", "request_wait")
@@ -145,7 +156,6 @@ class PathsTest(MountTest):
         mount.process.kill()
         eventually(lambda: mount.process.poll() is not None, 3, "the mount's end")
 
-    @known_bug("in an outage, killing a process that Linux has queued behind another's call fails that call")
     def test_killing_one_process_in_an_outage_fails_no_other(self):
         _, folder = self.new_mount("w1", "--timeout", "10m")
         inside = os.open(folder, os.O_PATH)
@@ -157,7 +167,7 @@ class PathsTest(MountTest):
             victim = subprocess.Popen(["mkdir", "e"], cwd=f"/proc/{os.getpid()}/fd/{inside}")
             eventually(lambda: "State:\tD" in Path(f"/proc/{victim.pid}/status").read_text())
             victim.kill()
-            victim.wait(60)
+            self.assertRaises(subprocess.TimeoutExpired, holder.wait, 5)
         finally:
             self.cluster.run("fault", "heal")
-        self.assertEqual(holder.wait(60), 0)
+        self.assertEqual([holder.wait(60), victim.wait(60)], [0, -signal.SIGKILL])

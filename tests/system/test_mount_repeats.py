@@ -51,4 +51,4 @@ class Repeats(MountTest):
             time.sleep(1.5)
             mount.process.send_signal(signal.SIGCONT)
 
-        self.assertLessEqual(self.rename_many(folder, stall), {"EIO"})
+        self.assertLessEqual(self.rename_many(folder, stall), {"EIO", "ETIMEDOUT"})

@@ -683,7 +683,7 @@ class UnansweredSavesTest(MountTest):
             self.cluster.run("fault", "partition", "w0")
             try:
                 log.write(b"during ")
-                with failing_with(self, errno.EIO):
+                with failing_with(self, errno.ETIMEDOUT):
                     os.fsync(log.fileno())
             finally:
                 self.cluster.run("fault", "heal")

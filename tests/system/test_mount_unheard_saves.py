@@ -78,7 +78,7 @@ class UnheardSaves(MountTest):
         (self.b / "log").write_bytes(bytes(1 << 20))
         self.assertEqual(self.writer("f = open('log', 'ab', 0)"), "ok")
         self.cluster.run("fault", "partition", "w0")
-        self.assertEqual([self.writer("f.write(b'last')"), self.writer("f.close()")], ["ok", "EIO"])
+        self.assertEqual([self.writer("f.write(b'last')"), self.writer("f.close()")], ["ok", "ETIMEDOUT"])
         with wick.connect(self.cluster.dir, node="w1") as system:
             system.destroy(system.lookup(f"{self.name}/log").capability)
         shell("rm log; touch log", self.b)

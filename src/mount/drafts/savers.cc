@@ -20,7 +20,7 @@ Result<std::optional<UnheardSave::Try>> UnheardSave::ask(const Client& client) c
     if (last.number() == number && last.through() < tries.size()) return tries[last.through()];
   }
   if (client.session.loop().now() < since + kSavesRemembered) return std::nullopt;
-  return fail(Code::io, "the servers no longer know whether its last save took effect");
+  return fail(Code::incomplete, "the servers no longer know whether its last save took effect");
 }
 
 Result<Entry> Savers::save_once(std::optional<UnheardSave>& unheard, UnheardSave::Try one,

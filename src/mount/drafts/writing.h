@@ -125,7 +125,7 @@ class Writing {
   // Gives up the reservation and the pending version. Blocks, so that the name can be used again at once.
   void let_go_of_name();
   void withdraw_pending();
-  // A living process has been given this error. Only `EIO` leaves open whether the save may yet happen.
+  // A living process has been given this error. Only an outage leaves open whether the save may yet happen.
   void was_refused(const Error& error) { may_be_named_late = may_be_named_late && is_outage(error); }
   void heed_lost_lock() {
     if (passed_over && !lost_lock) lost_lock = lost_while_pending;

@@ -160,7 +160,7 @@ Result<void> save_everything(Tree& tree, Request& request) {
       WICK_TRY(tree.kernel_cache.drop_pages(*inode, 0, 0, tree.client.deadline()));
     if (inode->unpublished()) WICK_TRY(before_change(tree, inode));
   }
-  WICK_TRY(tree.drafts.publish_all([](const Inode&) { return true; }));
+  WICK_TRY(outcome_of_save(tree.drafts.publish_all([](const Inode&) { return true; })));
   for (const InodeRef& inode : tree.drafts.open_files()) {
     if (inode->writing->spoiled() && inode->parent) return fail(inode->writing->failure());
   }
@@ -258,11 +258,11 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
-    return tree.locks.flush(*inode, owner, [&] {
+    return outcome_of_save(tree.locks.flush(*inode, owner, [&] {
       if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
       tree.locks.note_close(inode, request.thread());
       return tree.drafts.flush(*inode, request.thread());
-    });
+    }));
   };
   start_even_if_fenced(raw, flush, inode_at(raw, id));
 }
@@ -450,7 +450,7 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   on.fallocate = on_fallocate;
   on.fsync = [](fuse_req_t raw, Id id, int, fuse_file_info*) {
     const auto sync = [](Tree& tree, Request&, const InodeRef& inode) {
-      return tree.drafts.sync_under_lock(*inode);
+      return outcome_of_save(tree.drafts.sync_under_lock(*inode));
     };
     inode_at(raw, id)->unpublished() ? start_change(raw, sync, inode_at(raw, id))
                                      : start(raw, sync, inode_at(raw, id));

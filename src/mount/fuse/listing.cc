@@ -163,7 +163,6 @@ uint64_t Listing::number_of(const Tree& tree, const Entry& entry) const {
 
 Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t size, bool plus) {
   const auto lock = tree.kernel_cache.lock_held(directory_);
-  const auto yielding = tree.lock_holders.add(request);
   // An interrupted read of this listing may still be running.
   const auto turn = take_turn(tree.loop, *directory_);
   if (offset == preload::kEndOfListing) return {};

@@ -287,7 +287,6 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   const Finally count(
       [&, began = tree.loop.now()] { tree.retries.waited(request, tree.loop.now() - began); });
   const auto lock = tree.kernel_cache.lock_held(parent);
-  const auto yielding = tree.lock_holders.add(request);
   const auto in_hand = tree.kernel_cache.late_replies().add_lookup(
       {parent, name}, [&](const InodeRef& listed) { tree.replies.answer(request, parent, name, {listed}); });
   tree.renewals.before_lookup(request.thread(), *parent, name);
@@ -359,7 +358,6 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     const int refusal = refusal_by_rights(inode->parent ? *inode->parent : *inode);
     if (refusal != 0 && (inode->parent || inode->directory)) return request.refuse(refusal);
     const auto lock = tree.kernel_cache.lock_held(inode);
-    const auto yielding = tree.lock_holders.add(request);
     const auto open = tree.open_changes.begin();
     if (!inode->directory) WICK_TRY(tree.outputs.recognise({inode->parent, inode->entry.name}));
     const Result<bool> changed = inode->entry.links > 1

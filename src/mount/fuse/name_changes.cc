@@ -30,7 +30,6 @@ Result<void> change_names(Tree& tree, Request& request, const Place& first, cons
   {
     const auto first_lock = tree.kernel_cache.lock_held(first.parent);
     const auto second_lock = tree.kernel_cache.lock_held(second.parent);
-    const auto yielding = tree.lock_holders.add(request);
     Result<void> known = tree.outputs.recognise(first);
     if (known && &second != &first) known = tree.outputs.recognise(second);
     const Result<bool> heard = known ? change() : fail(known.error());

@@ -127,7 +127,6 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
 
 Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
   const auto lock = tree.kernel_cache.lock_held(place.parent);
-  const auto yielding = tree.lock_holders.add(request);
   tree.committer.check_clock();
   WICK_TRY(tree.outputs.recognise(place));
   tree.drafts.wait_to_open(nullptr);
@@ -340,7 +339,7 @@ Result<bool> truncate_by_path(Tree& tree, Request& request, const InodeRef& inod
     WICK_TRY(tree.drafts.truncate(*inode, request.thread(), size));
     if (meets_edit) return {};
     if (size == 0 && inode->unpublished()) inode->writing->replace_any_version();
-    if (inode->writing->handles > 1) return tree.drafts.sync_under_lock(*inode);
+    if (inode->writing->handles > 1) return outcome_of_save(tree.drafts.sync_under_lock(*inode));
     // A release may be left behind the job only once a claim hides the name, as after a close.
     return tree.behind.enabled() ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
   };

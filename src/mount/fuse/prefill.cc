@@ -9,7 +9,6 @@ namespace wick::mount {
 Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, size_t size, bool plus) {
   if (!plus) return {};
   const auto lock = tree.kernel_cache.lock_held(directory_);
-  const auto yielding = tree.lock_holders.add(request);
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
   const uint64_t changes = directory_->directory->changes;
   std::deque<PrefillQueue::Name>& waiting = renewed_ ? *renewed_ : tree.inputs.to_prefill(*directory_);

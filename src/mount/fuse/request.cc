@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/outage.h"
+
 namespace wick::mount {
 namespace {
 
@@ -37,12 +39,21 @@ int error_number(Code code) {
       return ENAMETOOLONG;
     case Code::too_large:
       return EFBIG;
+    case Code::outcome_unknown:
+    case Code::handler_failed:
+    case Code::incomplete:
+      return ETIMEDOUT;
     default:
       return EIO;
   }
 }
 
 }  // namespace
+
+Result<void> outcome_of_save(Result<void> saved) {
+  if (!saved && is_silence(saved.error())) saved.error().code = Code::outcome_unknown;
+  return saved;
+}
 
 Request::Request(Loop& loop, const Processes& processes, fuse_req_t request)
     : loop_(loop),

@@ -20,6 +20,10 @@
 
 namespace wick::mount {
 
+// For a call that publishes drafts. Silence does not show that it has failed for good, since a log is saved
+// again later, and the servers may name the version of an earlier close.
+Result<void> outcome_of_save(Result<void> saved);
+
 class Request {
  public:
   Request(Loop& loop, const Processes& processes, fuse_req_t request);

@@ -274,7 +274,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     }));
     return was_writer ? publish_logs(open) : Result<void>();
   };
-  Result<void> published = publish();
+  Result<void> published = outcome_of_save(publish());
   tree_.brackets.before_unlock({file, &file->lock}, owner, kept);
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
@@ -282,7 +282,8 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (was_writer && published) published = check_not_spoiled(open, holder.takers);
   tree_.client.claimant->wait_for_changes();
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
-  if (!file->holders.contains(owner)) return fail(lock_lost(inode));
+  if (!file->holders.contains(owner))
+    return !published && is_outage(published.error()) ? published : fail(lock_lost(inode));
   file->lock.limit(owner, most);
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();

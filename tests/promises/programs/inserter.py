@@ -41,8 +41,8 @@ for _ in range(3):
     try:
         database.execute("insert into rows values (?)", [row := uuid.uuid4().hex])
     except sqlite3.Error as error:
-        if errno.EIO in errors:
-            raise OSError(errno.EIO, os.strerror(errno.EIO)) from error
+        for number in errors & {errno.EIO, errno.ETIMEDOUT}:
+            raise OSError(number, os.strerror(number)) from error
         raise
     # One write, or the output of another frame could come between a row and its line end.
     os.write(1, json.dumps({"row": row}).encode() + b"\n")

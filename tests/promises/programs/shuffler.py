@@ -38,7 +38,7 @@ def answer(top: Path, way: str, path: str, other: str, data: bytes) -> object:
     try:
         return WAYS[way](top / path, top / other, data)
     except OSError as error:
-        if error.errno in (errno.EIO, errno.ENOSPC):
+        if error.errno in (errno.EIO, errno.ETIMEDOUT, errno.ENOSPC):
             raise
         return errno.errorcode[error.errno or 0]
 
