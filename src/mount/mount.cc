@@ -1,5 +1,8 @@
 #include "mount/mount.h"
 
+#include <unistd.h>
+
+#include "client/leases/leases.h"
 #include "mount/drafts/settlement.h"
 #include "mount/fuse/dispatcher.h"
 
@@ -15,6 +18,8 @@ class FuseMount final : public Mount {
                                                         mount::Dispatcher::operations(), &dispatcher_));
     dispatcher_.emplace(loop, client, options, *connection_);
     name_watch_ = client.session.name_cache().watch(dispatcher_->tree.kernel_cache);
+    // packaging/wick-sleep makes this file before the machine is paused.
+    client.session.leases().distrust_clock_while([] { return access("/run/wick-suspending", F_OK) == 0; });
     caches_ = options.caches;
     latest_request_ = options.latest_request;
     requests_ = &loop.counter("mount_requests_total");
@@ -79,10 +84,6 @@ class FuseMount final : public Mount {
     if (latest_request_ != nullptr && header.unique > *latest_request_) *latest_request_ = header.unique;
     asked_ = true;
     written_ |= header.opcode == FUSE_CREATE || header.opcode == FUSE_WRITE;
-    // Reads and writes may have been queued long ago, in the background. A listing can send a FORGET midway.
-    if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE && header.opcode != FUSE_FORGET) {
-      dispatcher_->tree.kernel_cache.late_replies().heard_from(static_cast<pid_t>(header.pid));
-    }
   }
 
   void end() {

@@ -11,10 +11,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       device(options.place ? options.place->device : ""),
       processes(loop, options.proc_descriptor, options.for_job),
       inodes(user.login.root, options.uid, options.gid),
-      kernel_cache(user.session.leases(), inodes, processes, connection.session(),
-                   options.uid != 0 || options.for_job),
+      kernel_cache(loop, inodes, connection.session()),
       kernel_turns(processes, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
-      renewals(loop, user.session, kernel_cache, options.place),
       client(Claimant::for_client({user.session, user.login, user.timeout, &kernel_cache})),
       claimed(client, {.commit =
                            [this](const ClaimedDirectory& directory) {
@@ -26,10 +24,6 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                              occupied.catch_up();
                              drafts.uncover_closes(directory, {});
                            },
-                       .drop_from_linux =
-                           [this](const Capability& directory) {
-                             kernel_cache.drop(directory.port, directory.object, {});
-                           },
                        .changes_under_names = [this] { return behind.queue().changes_under_names(); }}),
       claimed_names(client,
                     [this](const ClaimedName& name) {
@@ -38,14 +32,11 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                       name.reservations.hand_to_servers(client, name.directory, name.claim->id());
                       occupied.catch_up();
                       drafts.uncover_closes(name.directory, name.name);
-                      if (name.entry && name.entry->home)
-                        kernel_cache.drop(name.directory.port, name.directory.object, name.name);
                     }),
       committer(client, claimed, claimed_names,
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
       publisher(client, committer, kernel_cache, options.for_job),
-      drafts(client, processes, connection, inodes, publisher, kernel_cache, kernel_turns, outputs,
-             options.for_job),
+      drafts(client, processes, connection, inodes, publisher, kernel_turns, outputs, options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   drafts.on_changed = [this](Inode& inode) {
@@ -57,7 +48,6 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
   publisher.describe_output = std::bind_front(&OutputIntents::describe, &output_intents);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
-  kernel_cache.claimant_mark = mark_of(claimant_of(client));
 }
 
 }  // namespace wick::mount

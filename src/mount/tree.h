@@ -17,7 +17,6 @@
 #include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
 #include "mount/freshness/kernel_cache.h"
-#include "mount/freshness/renewals.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
@@ -46,7 +45,6 @@ struct Tree {
   Inodes inodes;
   KernelCache kernel_cache;
   KernelTurns kernel_turns;
-  Renewals renewals;
   Client client;
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;
@@ -60,7 +58,7 @@ struct Tree {
   // Reads of bytes have their own patience, since a file whose two holders are cut off says nothing about the
   // name groups.
   PatientReads read_bytes{client};
-  EntryReplies replies{client.session, inodes, kernel_cache, committer, drafts, outputs};
+  EntryReplies replies{client.session, inodes, kernel_cache, outputs};
   Retries retries{loop, client.timeout};
   OpenChanges open_changes{loop};
   IndexFeeder index;

@@ -33,24 +33,12 @@ static_assert(kLease < usable_part(kCacheLease), "a leader that may still read m
 inline constexpr Duration kRememberHolders = 10min;
 // A cache lease that is in use is renewed once less than this is left.
 inline constexpr Duration kRenewWhenLeft = 160ms;
-// Linux is given half of what is left of a lease, if at least this much is left. The other half covers the
-// time until the reply is written, Linux's rounding up by two ticks, and the time until the asking process
-// runs again, which is when the timeout starts.
-inline constexpr Duration kLeastLeaseForLinux = 100ms;
-// A holder whose process is slower than that can have the leader hold a change back for this long.
+// A mount of release 0.3.0 can have the leader hold a change back for this long.
 inline constexpr Duration kLongestHold = 2s;
-// A reply to Linux that is not written within this time loses its timeouts.
-inline constexpr Duration kReplyWrittenWithin = 20ms;
-inline constexpr Duration kLongestLinuxTick = 10ms;
-// How long packaging/wick-sleep holds a suspend back, and how often a mount looks for its notice.
+// How long packaging/wick-sleep holds a pause back.
 inline constexpr Duration kSuspendHeldBack = 500ms;
-inline constexpr Duration kSuspendCheckPeriod = 50ms;
-static_assert(kLeastLeaseForLinux < kRenewWhenLeft && kRenewWhenLeft + kHeartbeat < kShortestUsualCacheLease,
-              "a lease in use must always have a part left that Linux can be given");
-static_assert(kReplyWrittenWithin + 2 * kLongestLinuxTick < kLeastLeaseForLinux / 2,
-              "Linux's timeout must end before the lease does");
-static_assert(kSuspendCheckPeriod + kCacheLease <= kSuspendHeldBack,
-              "every timeout that Linux has been given must end before a suspend");
+static_assert(kRenewWhenLeft + kHeartbeat < kShortestUsualCacheLease, "a new lease must not be due at once");
+static_assert(kCacheLease <= kSuspendHeldBack, "every lease must end before a pause that was announced");
 
 // Counted limits
 
@@ -82,8 +70,6 @@ inline constexpr Duration kRecallAnsweredWithin = 200ms;
 inline constexpr Duration kRecallCallLimit = 500ms;
 static_assert(2 * kRecallAnsweredWithin < kRecallCallLimit && 4 * kRecallCallLimit <= kClaimSilence,
               "neither a slow answer nor one pause of the leader may cost a live holder its claims");
-static_assert(kCacheLease < usable_part(kClaimSilence) / 2,
-              "a claim in use must always outlast what Linux has been given under it");
 
 // Files
 

@@ -79,7 +79,7 @@ TEST_P(LeasedFailover, ASlowHoldersLeaseEndsBeforeAFastLeaderHasWaitedItOut) {
     const Duration waited = cluster.loop().now() - cut;
     reading = false;
     reader.join();
-    EXPECT_GT(last_answered, cut + kLeastLeaseForLinux);
+    EXPECT_GT(last_answered, cut + 100ms);
     EXPECT_LE((last_answered - cut) * 12 / 11, waited * 12 / 13);
   });
 }

@@ -24,7 +24,7 @@ LOOK = "pages[0]; time.sleep(0.02); print(os.fstat(os.open('file', os.O_PATH)).s
 class LateRepliesInJobs(MountTest):
     shape = {"workstations": 2, "processors": 1}
 
-    def test_a_job_stands_still_while_linux_has_a_name_that_no_lease_covers(self):
+    def test_a_job_is_shown_no_name_from_a_late_listing(self):
         for name, data in ("file", b"old"), ("later name", b""), ("../new", b"newer"):
             (self.a / name).write_bytes(data)
         slow = self.cluster.start(
@@ -39,7 +39,7 @@ class LateRepliesInJobs(MountTest):
 
         self.cluster.run("mv", "/new", f"{self.name}/file", "--timeout", "30s")
         job.begin(LOOK)
-        # The pauses only give a job that is not stalled the time to look.
+        # The pauses only give the job the time to look.
         for _ in range(2):
             time.sleep(0.2)
             slow.stdin.write(b"\n")

@@ -15,7 +15,7 @@ from mounts import MountTest, failing_with, shell
 
 
 def warm(look: Callable[[], object]) -> None:
-    """Looks for long enough that the node takes a lease and Linux caches the answer."""
+    """Looks for long enough that the node takes a lease and caches the answer."""
     until = time.monotonic() + 0.05
     while time.monotonic() < until:
         look()
@@ -105,24 +105,25 @@ class FreshnessTest(MountTest):
                 self.assertEqual((folder / "f").stat().st_size, size)
         self.assertEqual(errors, [])
 
-    def test_linux_holds_no_name_once_a_suspend_has_been_announced(self) -> None:
+    def test_a_mount_relies_on_no_lease_once_a_pause_has_been_announced(self) -> None:
         (self.a / "f").touch()
         (self.cluster.scratch / "point").mkdir()
-        # With its process stopped, a mount can be answered for only by Linux's cache.
-        script = """mount -t tmpfs run /run
-            "$1" mount --foreground point & trap 'kill -CONT $!; kill $!; wait' EXIT
+        servers = " ".join(str(self.cluster.nodes()[name]["pid"]) for name in ("s0", "s1", "s2"))
+        # While the servers are stopped, an answer can come only from a cache.
+        script = f"""mount -t tmpfs run /run
+            "$1" mount --foreground point & trap "kill -CONT {servers}; kill $!; wait" EXIT
             until [ -e "$3" ]; do sleep .05; done
-            answers() { for _ in {1..3000}; do [ -e "$1" ]; done
-                        kill -STOP $2; (sleep .1; kill -CONT $2) & [ -e "$1" ]
-                        grep -q 'State:.T' /proc/$2/status && echo linux || echo mount; wait $!; }
-            look() { for _ in {1..8}; do (answers "$@"); done | sort | head -1; }
-            look "$3" $!; "$2" pre; look "$3" $!; "$2" post; look "$3" $!"""
+            answers() {{ for _ in {{1..100}}; do [ -e "$1" ]; done
+                        kill -STOP {servers}; (sleep .1; kill -CONT {servers}) & sleep .02; [ -e "$1" ]
+                        grep -q 'State:.T' /proc/$2/status && echo cache || echo servers; wait $!; }}
+            look() {{ for _ in {{1..8}}; do (answers "$1" {servers}); done | sort | head -1; }}
+            look "$3"; "$2" pre; look "$3"; "$2" post; look "$3" """
         hook = SOURCE / "packaging/wick-sleep"
         private = ["unshare", "--mount", *([] if os.getuid() == 0 else ["--map-root-user"])]
         words: list[Word] = [*private, "bash", "-euc", script, "bash", WICK, hook, f"point{self.name}/f"]
         said = subprocess.check_output(words, cwd=self.cluster.scratch, env=self.cluster.env, text=True,
                                        timeout=60)
-        self.assertEqual(said.split(), ["linux", "mount", "linux"])
+        self.assertEqual(said.split(), ["cache", "servers", "cache"])
 
     def test_a_killed_holder_leaves_nothing_hanging(self) -> None:
         mount, folder = self.new_mount("w1")

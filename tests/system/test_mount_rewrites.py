@@ -21,26 +21,6 @@ class RewritesTest(MountTest):
             os.fsync(file.fileno())
             self.assertEqual(os.readlink(f"/proc/self/fd/{file.fileno()}"), str(self.b / "f"))
 
-    def test_a_name_that_linux_has_dropped_is_not_dropped_again(self):
-        """A drop waits for any lookup there, even one that is waiting for that very change."""
-        def drops():
-            return sum(node.get("mount_invalidations_total", 0) for node in self.cluster.figures().values())
-
-        def drops_for_two_changes():
-            path = f"{os.urandom(4).hex()}/f"
-            (self.a / path).parent.mkdir()
-            (self.a / path).write_text("old")
-            job = Job(self, f"pause('begun'); open('{path}').close(); pause('looked')")
-            job.run_until("begun")
-            before = drops()
-            job.run_until("looked")
-            for mode in (0o600, 0o400):
-                (self.a / path).chmod(mode)
-            self.assertEqual(job.finish(), (0, ""))
-            return drops() - before
-
-        eventually(lambda: drops_for_two_changes() == 1, 120)
-
     def test_both_machines_see_the_result_of_the_next_call(self):
         local = Path(self.enterContext(tempfile.TemporaryDirectory()))
         for root in (local, self.a):

@@ -50,8 +50,7 @@ Leases::Ticket Leases::ask(GroupId group, proto::LeaseRequest& request) {
   request.set_life(lease.life);
   request.set_applied(lease.applied);
   request.set_dropped(lease.dropped);
-  request.set_holding(lease.holding);
-  return {group, loop_.now(), holder_, lease.life_changes, lease.holding};
+  return {group, loop_.now(), holder_, lease.life_changes};
 }
 
 bool Leases::accept(const Ticket& ticket, const proto::Grant& grant) {
@@ -71,13 +70,10 @@ bool Leases::accept(const Ticket& ticket, const proto::Grant& grant) {
 
 void Leases::extend(const Ticket& ticket, Duration duration) {
   if (!ClockStops::of(loop_).ran_since(ticket.sent)) return;
+  if (clock_may_stop_ != nullptr && clock_may_stop_()) duration = {};
   Lease& lease = leases_[ticket.group];
   lease.ends = std::max(lease.ends, ticket.sent + duration);
   lease.last_asked = std::max(lease.last_asked, ticket.sent);
-  for (const std::weak_ptr<Instant>& each : lease.holds) {
-    const std::shared_ptr<Instant> hold = each.lock();
-    if (hold && ticket.holding && *hold > loop_.now()) *hold = std::max(*hold, ticket.sent + duration);
-  }
   // The map is known, so this does not block.
   if (const auto port = session_.locator().group_port(ticket.group, loop_.now())) {
     session_.kernel().rely_on_clock(*port, ticket.sent, ticket.sent + duration);
@@ -99,10 +95,9 @@ void Leases::begin_life(GroupId group, uint64_t life) {
   lease.applied = lease.dropped = 0;
   lease.ends = Instant::min();
   lease.recent.clear();
-  // Copies above the cache, such as Linux's, need no recall. They expire within the old lease, which any
-  // change waits out.
+  // Copies above the cache, such as the jobs' index, need no recall. They expire within the old lease, which
+  // any change waits out.
   lease.unrecalled.clear();
-  lease.holds.clear();
   for (LeasedCache* cache : caches_) cache->forget_group(group);
 }
 
@@ -219,26 +214,6 @@ void Leases::linger(GroupId group) {
     start_renewal(group);
   }
   lease.lingering = false;
-}
-
-Leases::Hold Leases::hold(GroupId group, Instant until) {
-  Lease& lease = leases_[group];
-  auto hold = std::make_shared<Instant>(until);
-  lease.holds.push_back(hold);
-  if (!std::exchange(lease.holding, true)) threads_.spawn([this, group] { keep_holding(group); });
-  return hold;
-}
-
-void Leases::keep_holding(GroupId group) {
-  Lease& lease = leases_[group];
-  while (!lease.holds.empty()) {
-    // A renewal that is on its way may not have asked for the hold.
-    lease.renewed.wait_for([&] { return !lease.renewing; });
-    start_renewal(group);
-    loop_.sleep_for(kHeartbeat);
-    std::erase_if(lease.holds, [](const std::weak_ptr<Instant>& each) { return each.expired(); });
-  }
-  lease.holding = false;
 }
 
 void Leases::start_afresh() {

@@ -42,10 +42,7 @@ class Leases {
     Instant sent;
     uint64_t holder = 0;
     uint64_t life_changes = 0;
-    bool holding = false;
   };
-  // Until this time the leader shows no change of which this node has not acknowledged the notice.
-  using Hold = std::shared_ptr<const Instant>;
 
   explicit Leases(Session& session);
   void add_cache(LeasedCache& cache) { caches_.push_back(&cache); }
@@ -75,9 +72,9 @@ class Leases {
   // Blocks until the lease reaches past the time of this call, or the group's caches have been emptied. If
   // the leader is slow, that lease may have run out again already.
   Result<void> catch_up(GroupId group, Instant deadline);
-  // For copies above the cache that may outlive the lease, which covered them until `until`. While the result
-  // lives, the lease is renewed, and each renewal that comes in time puts that off.
-  Hold hold(GroupId group, Instant until);
+  // While this says that the clock may stop, a new lease reaches only to when it was asked for. Each answer
+  // then needs a round trip that began after its question.
+  void distrust_clock_while(bool (*may_stop)()) { clock_may_stop_ = may_stop; }
 
   // Empties the caches and takes a new holder id. This is needed when a change that was sent under the old id
   // may yet take effect.
@@ -99,8 +96,6 @@ class Leases {
     std::deque<uint64_t> recent;  // The objects of the latest notices, ending with `applied`.
     // Notices that have been applied here, but whose names may still be held above the cache.
     std::vector<proto::Notice> unrecalled;
-    std::vector<std::weak_ptr<Instant>> holds;
-    bool holding = false;
     bool renewing = false;
     bool listening = false;
     bool lingering = false;
@@ -113,7 +108,6 @@ class Leases {
   void renew(GroupId group);
   void listen(GroupId group);
   void linger(GroupId group);
-  void keep_holding(GroupId group);
   void choose_holder();
   void extend(const Ticket& ticket, Duration duration);
   void end_all();
@@ -125,6 +119,7 @@ class Leases {
   std::deque<Lease> leases_;
   std::shared_ptr<void> expectation_ = std::make_shared<int>();
   Duration linger_{};
+  bool (*clock_may_stop_)() = nullptr;
   Instant demand_ends_ = Instant::min();
   ClockStopWatch clock_stop_{loop_, [this](const ClockStop&) { end_all(); }};
   Threads threads_;

@@ -260,7 +260,6 @@ bool Behind::move_entry(const Place& from, const Place& to, bool may_replace) {
     inode->entry.version = version;
     inode->entry.changed = entry.changed;
   }
-  ++from.parent->directory->changes;
   entry.name = to.name;
   entry.version = version;
   target->entries[to.name] = std::move(entry);

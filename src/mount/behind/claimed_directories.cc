@@ -115,7 +115,6 @@ void ClaimedDirectories::forget(const ClaimedRef& directory) {
   if (find(directory->capability) == directory) claimed_.erase(directory->object());
   threads_.spawn([this, directory] {
     hooks_.commit(*directory);
-    hooks_.drop_from_linux(directory->capability);
     end(directory);
   });
 }
@@ -265,7 +264,6 @@ void ClaimedDirectories::give_back(const ClaimedRef& directory) {
   directory->reservations.hand_to_servers(client_, directory->capability, directory->claim->id());
   // This comes after the reservations, because a pending version uses its name's reservation.
   hooks_.uncover_closes(directory->capability);
-  hooks_.drop_from_linux(directory->capability);
   end(directory);
 }
 

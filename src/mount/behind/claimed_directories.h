@@ -77,8 +77,6 @@ class ClaimedDirectories {
     std::function<void(const ClaimedDirectory&)> commit;
     // Blocks until no open file relies on the directory's claim.
     std::function<void(const Capability&)> uncover_closes;
-    // Blocks until Linux has none of the directory's names.
-    std::function<void(const Capability&)> drop_from_linux;
     // Changes with each removal or `mkdir` that is left behind in a directory that is not claimed, and is 0
     // while one is.
     std::function<uint64_t()> changes_under_names;

@@ -72,7 +72,6 @@ void CommitQueue::add(const Place& place, const ClaimedRef& claimed, Batch::Chan
   part_for(place.parent, claimed).changes.insert_or_assign(place.name, std::move(change));
   tree_.claimed_names.note_change(directory_of(place), place.name);
   send_within(delay);
-  ++place.parent->directory->changes;
   ++tree_.loop.counter("mount_changes_behind_total");
 }
 
@@ -87,7 +86,6 @@ void CommitQueue::add_under_name(const Place& place, const ClaimedNameRef& name,
   open_->is_indivisible = true;
   last_under_name_ = open_->number;
   send_within(kClaimedDelay);
-  ++place.parent->directory->changes;
   ++tree_.loop.counter("mount_changes_behind_total");
 }
 
@@ -331,7 +329,6 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   ++tree_.loop.counter("mount_batches_total");
   for (Batch::Part& part : batch.parts | std::views::values) {
     if (part.made) tree_.claimed.made(part.claimed, asked);
-    if (!part.claimed) tree_.kernel_cache.drop_attributes(*part.directory);
   }
   // The job may well read what it has written, and would otherwise ask for each file's permission in turn.
   std::vector<Capability> files;

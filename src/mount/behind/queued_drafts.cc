@@ -130,10 +130,8 @@ bool QueuedDrafts::save(Inode& inode) {
   if (!writing.is(DraftState::changed) || !can_save(inode)) return false;
   const Place place = {inode.parent, inode.entry.name};
   const ClaimedRef claimed = tree_.claimed.find_open(directory_of(place));
-  if (claimed) tree_.kernel_cache.drop_attributes(*place.parent);
   writing.become(DraftState::queued);
   writing.was_log = writing.writers.is_log();
-  inode.uncached_until = tree_.loop.now() + kUncachedAfterChange;
   queue_.uploads().add(inode.shared_from_this());
   add_save(place, claimed, inode, writing.reservation ? kReservedDelay : Duration());
   return true;
@@ -191,7 +189,6 @@ void QueuedDrafts::take_out(const Place& place, Inode& draft) {
   } else {
     part.changes.erase(place.name);
   }
-  ++place.parent->directory->changes;
   if (part.claimed) part.modified = part.claimed->modified = tree_.committer.wall_time();
   queue_.release_later(place.name, std::move(draft.writing->reservation));
 }
@@ -220,7 +217,6 @@ bool QueuedDrafts::remove(const Place& place, bool is_hidden) {
     return false;
   Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
   let_pass(place, Batch::Save::Fate::removed);
-  ++place.parent->directory->changes;
   if (!part.claimed) {
     // A later change that cannot be left behind would have to wait for this batch.
     if (queue_.open()->parts.size() == 1 && part.changes.empty()) queue_.send_within(kLastChangeDelay);
@@ -247,7 +243,6 @@ bool QueuedDrafts::move_to_output(const Place& from, const Place& to) {
   take_out(from, *source.queued);
   source.queued->entry.version = 0;
   source.queued->writing->hides_entry = true;
-  ++to.parent->directory->changes;
   tree_.drafts.hold(*source.queued);
   WICK_CHECK(tree_.occupied.enter(directory_of(to)).has_value());
   return true;

@@ -46,8 +46,7 @@ void drop_if_saved(Inode& inode) {
 }  // namespace
 
 Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
-               Publisher& publisher, KernelCache& kernel_cache, KernelTurns& kernel_turns,
-               DeclaredOutputs& outputs, bool for_job)
+               Publisher& publisher, KernelTurns& kernel_turns, DeclaredOutputs& outputs, bool for_job)
     : client_(client),
       loop_(client.session.loop()),
       processes_(processes),
@@ -56,7 +55,7 @@ Drafts::Drafts(const Client& client, const Processes& processes, Connection& con
       kernel_turns_(kernel_turns),
       outputs_(outputs),
       releases_(loop_, connection),
-      failures_(processes.loop(), client, kernel_cache, for_job),
+      failures_(processes.loop(), client, for_job),
       released_(loop_),
       for_job_(for_job),
       logs_(client, *this, publisher, kernel_turns) {

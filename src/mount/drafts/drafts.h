@@ -27,8 +27,7 @@ class Request;
 class Drafts {
  public:
   Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
-         Publisher& publisher, KernelCache& kernel_cache, KernelTurns& kernel_turns, DeclaredOutputs& outputs,
-         bool for_job);
+         Publisher& publisher, KernelTurns& kernel_turns, DeclaredOutputs& outputs, bool for_job);
 
   // Call it for a job that can tell others of a close only by its output, its exit and its later changes.
   // Those then wait for the releases before them, and under a claim its closes wait for nothing.

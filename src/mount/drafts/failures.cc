@@ -12,8 +12,8 @@ constexpr Duration kPatienceWithHistory = 5s;
 
 }  // namespace
 
-Failures::Failures(LinuxLoop& loop, const Client& client, KernelCache& kernel_cache, bool for_job)
-    : client_(client), kernel_cache_(kernel_cache), history_(loop, client, for_job), for_job_(for_job) {}
+Failures::Failures(LinuxLoop& loop, const Client& client, bool for_job)
+    : client_(client), history_(loop, client, for_job), for_job_(for_job) {}
 
 Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
   Writing& writing = *inode.writing;
@@ -26,7 +26,6 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
   }
   writing.spoil(state, std::move(cause), place);
   inode.superseded = true;
-  if (place.parent) kernel_cache_.drop(*place.parent, place.name);
   // Servers that have been silent for one timeout are told in the background.
   if (is_outage(writing.failure())) {
     writing.pending_version = nullptr;

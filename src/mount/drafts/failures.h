@@ -5,13 +5,12 @@
 #include <string>
 
 #include "mount/drafts/history_keeper.h"
-#include "mount/freshness/kernel_cache.h"
 
 namespace wick::mount {
 
 class Failures {
  public:
-  Failures(LinuxLoop& loop, const Client& client, KernelCache& kernel_cache, bool for_job);
+  Failures(LinuxLoop& loop, const Client& client, bool for_job);
 
   // Makes the draft `unfinished` or `failed`, and gives its name back. Returns the error for its writer.
   // Blocks.
@@ -34,7 +33,6 @@ class Failures {
   enum class Output : uint8_t { passes, barred, withheld };
 
   Client client_;
-  KernelCache& kernel_cache_;
   HistoryKeeper history_;
   bool for_job_;
   std::optional<Error> first_;

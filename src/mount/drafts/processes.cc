@@ -1,7 +1,5 @@
 #include "mount/drafts/processes.h"
 
-#include <sys/syscall.h>
-
 #include <algorithm>
 #include <csignal>
 #include <iterator>
@@ -179,17 +177,6 @@ ThreadState Processes::state_of(pid_t thread) const {
   if (status.empty()) return errno == ENOENT || errno == ESRCH ? ThreadState::at_rest : ThreadState::runnable;
   if (status.contains("\nState:\tR")) return ThreadState::runnable;
   return status.contains("\nState:\tD") ? ThreadState::blocked : ThreadState::at_rest;
-}
-
-bool Processes::sleeps_outside_listing(pid_t thread) const {
-  // Besides this machine's `getdents64`, these are x86-64's `getdents`, and both calls of a 32-bit program.
-  constexpr std::array<long, 4> kListingCalls = {SYS_getdents64, 78, 141, 220};
-  const auto call = std::make_shared<std::string>();
-  const auto look = [=, proc = folder_] { *call = proc->read(thread, "syscall"); };
-  if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look)) return false;
-  long number = 0;
-  return std::from_chars(call->data(), call->data() + call->size(), number).ec == std::errc() &&
-         std::ranges::count(kListingCalls, number) == 0;
 }
 
 std::optional<Duration> Processes::run_time(pid_t thread) const {

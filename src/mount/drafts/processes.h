@@ -70,8 +70,6 @@ class Processes {
   // programs count on that.
   bool told_to_end(pid_t thread) const;
   ThreadState state_of(pid_t thread) const;
-  // Whether it is known to sleep in another call than one that lists a directory. Blocks.
-  bool sleeps_outside_listing(pid_t thread) const;
   // Whether it waits for the answer of any FUSE mount.
   bool waits_for_fuse(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.

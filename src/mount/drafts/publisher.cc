@@ -521,7 +521,6 @@ void Publisher::mark_saved(Inode& inode) {
   // Lookups must not give the old number, which may now be another file's.
   if ((writing.handles == 0 || writing.closing) && inode.is_renumbered()) inode.superseded = true;
   writing.was_saved(inode.entry.size);
-  inode.uncached_until = loop.now() + kUncachedAfterChange;
   on_saved(inode);
 }
 
@@ -529,7 +528,6 @@ void Publisher::published(Inode& inode) {
   mark_saved(inode);
   // A job's next step often reads what the last one wrote, and would otherwise wait for the permission then.
   if (for_job_ && inode.is(EntryKind::file)) client_.session.permits().prefetch({&inode.entry.capability, 1});
-  kernel_cache_.changed_through(inode);
 }
 
 Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) {
@@ -598,7 +596,6 @@ Result<void> Publisher::set_attributes_if_renamed(const Inode& inode, const Inod
       if (!is_version_of(entry, ours) || entry.links > 1) continue;
       options.if_version = entry.version;
       WICK_TRY(committer_.change(parent->child(entry.name), NameChange::SetAttributes{}, options));
-      kernel_cache_.drop(*parent, entry.name);
       return {};
     }
     after = page.back().name;

@@ -10,9 +10,6 @@
 
 namespace wick::mount {
 
-// Files that this mount has just written are often renamed next, which is cheaper while Linux has no timeout.
-inline constexpr Duration kUncachedAfterChange = 1s;
-
 class Publisher {
  public:
   Publisher(const Client& client, Committer& committer, KernelCache& kernel_cache, bool for_job)

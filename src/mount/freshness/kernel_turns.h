@@ -11,6 +11,7 @@
 #include <array>
 #include <memory>
 
+#include "mount/drafts/processes.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/fuse/inodes.h"
 #include "platform/linux/descriptor.h"

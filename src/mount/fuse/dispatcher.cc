@@ -29,8 +29,9 @@ constexpr unsigned kCongestedRequests = 64;
 // limit.
 constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 
-Dispatcher& dispatcher_at(void* owner) { return **static_cast<std::optional<Dispatcher>*>(owner); }
-Dispatcher& dispatcher(fuse_req_t raw) { return dispatcher_at(fuse_req_userdata(raw)); }
+Dispatcher& dispatcher(fuse_req_t raw) {
+  return **static_cast<std::optional<Dispatcher>*>(fuse_req_userdata(raw));
+}
 InodeRef inode_at(fuse_req_t raw, fuse_ino_t id) { return dispatcher(raw).tree.inodes.at(id); }
 // Every request that may change something names it through these two.
 Place changing_place(fuse_req_t raw, fuse_ino_t parent, const char* name) {
@@ -169,8 +170,7 @@ Result<void> save_everything(Tree& tree, Request& request) {
   return {};
 }
 
-void on_init(void* owner, fuse_conn_info* connection) {
-  dispatcher_at(owner).tree.kernel_cache.set_can_expire((connection->capable & FUSE_CAP_EXPIRE_ONLY) != 0);
+void on_init(void* /*owner*/, fuse_conn_info* connection) {
   // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Writers`
   // looks at it.
   constexpr unsigned kWanted = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS |
@@ -289,12 +289,11 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
     tree.walks.opened(handle, request.thread(), inode);
     tree.link_removals.opened(request.thread(), *inode);
-    auto renewed = tree.renewals.take_names(request.thread(), *inode);
-    if (renewed || tree.inputs.is_lister(request.thread())) {
-      owner.listings[handle] = std::make_shared<Prefill>(inode, std::move(renewed));
+    if (tree.inputs.is_lister(request.thread())) {
+      owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {
-      owner.listings[handle] = std::make_shared<Listing>(inode, /*gives_inodes=*/!tree.inputs.listed(*inode),
-                                                         owner.listing_memory);
+      tree.inputs.listed(*inode);
+      owner.listings[handle] = std::make_shared<Listing>(inode, owner.listing_memory);
     }
     return Result<void>();
   };

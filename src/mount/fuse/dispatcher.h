@@ -11,9 +11,7 @@ namespace wick::mount {
 
 struct Dispatcher {
   Dispatcher(LinuxLoop& loop, const Client& client, const MountOptions& options, Connection& connection)
-      : tree(loop, client, options, connection), threads(loop) {
-    tree.kernel_cache.late_replies().stall_with(options.set_stalled);
-  }
+      : tree(loop, client, options, connection), threads(loop) {}
 
   // For a session whose user data points to a `std::optional<Dispatcher>`.
   static const fuse_lowlevel_ops& operations();

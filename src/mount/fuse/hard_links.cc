@@ -55,7 +55,6 @@ Result<Entry> HardLinks::add(const Inode& inode, const Place& place) {
   const Place source = {inode.parent, inode.entry.name};
   const auto [first, second] =
       WICK_TRY(tree_.committer.hard_link(source.target(), inode.entry.serial, place.target()));
-  changed_.push_back(source);
   if (first) show(source, *first);
   return second;
 }
@@ -68,7 +67,6 @@ Result<std::optional<Entry>> HardLinks::add_as_sequel(const Inode& inode, const 
       WICK_TRY(tree_.publisher.publish_with_change(*closed, {}, Sequel{Sequel::Kind::HARD_LINK, place.name}));
   if (entries.empty()) return std::nullopt;
   tree_.drafts.sequels().last_linked = {place.key().first, entries.back(), entries[1]};
-  changed_.push_back(source);
   show(source, entries.back());
   tree_.kernel_cache.drop_attributes(inode);
   return entries[1];
@@ -85,7 +83,7 @@ Result<bool> HardLinks::remove_first_of_pair(const Place& place) {
   const auto entries = tree_.committer.change(place.parent->entry.capability, changes);
   if (!entries && is_outage(entries.error())) return fail(entries.error());
   if (!entries) return false;
-  for (const Entry& entry : *entries) show(changed_.emplace_back(place.parent, entry.name), entry);
+  for (const Entry& entry : *entries) show({place.parent, entry.name}, entry);
   return true;
 }
 
@@ -140,7 +138,6 @@ Result<void> HardLinks::amend(std::span<Name> names, const NameOptions& options)
     const std::vector<Entry> entries = WICK_TRY(tree_.committer.change(directory->entry.capability, batch));
     if (entries.size() != batch.size()) return fail(Code::outcome_unknown, "the reply is malformed");
     for (size_t index = 0; index < entries.size(); ++index) {
-      changed_.push_back(names[index].place);
       show(names[index].place, names[index].entry = entries[index]);
     }
     names = names.subspan(batch.size());
@@ -199,10 +196,6 @@ void HardLinks::lost_name(const Place& from, Inode& inode) {
   for (const InodeRef& other : tree_.inodes.at_name(*place.parent, place.name)) other->superseded = true;
   inode.entry = survivor;
   tree_.inodes.move(inode, place.parent, place.name);
-}
-
-void HardLinks::refresh_linux() {
-  for (const Place& place : std::exchange(changed_, {})) tree_.kernel_cache.drop(*place.parent, place.name);
 }
 
 }  // namespace wick::mount

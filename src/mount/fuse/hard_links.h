@@ -30,9 +30,6 @@ class HardLinks {
   // An inode that is open for writing becomes the last name's, so that its writer can go on.
   void lost_name(const Place& from, Inode& inode);
 
-  // Has Linux look the changed names up again. Call it once the request has been answered.
-  void refresh_linux();
-
  private:
   struct Name {
     Place place;
@@ -47,7 +44,6 @@ class HardLinks {
   void show(const Place& place, const Entry& entry);
 
   Tree& tree_;
-  std::vector<Place> changed_;
 };
 
 // How many names the file has now, as this mount shows them. Blocks.

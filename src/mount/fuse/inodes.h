@@ -39,34 +39,15 @@ inline bool is_counted(const Entry& entry) { return entry.links > 1 && entry.lin
 // Earlier releases set the top bit of a count that could not fall.
 inline uint32_t stored_count(const Entry& entry) { return std::max(entry.links & INT32_MAX, 1U); }
 
-// What Linux has been told about one name.
-struct CachedName {
-  Instant until;
-  bool directory = false;
-  bool absent = false;
-  uint64_t only_inode = 0;  // Its id, unless Linux may also have been told something else.
-  uint64_t number = 0;      // Among its directory's records.
-};
-
 struct Directory {
   std::multimap<std::string, Inode*, std::less<>> children;  // At each name, the newest comes last.
-  std::unordered_map<std::string, CachedName> cached_names;
-  // Linux is not given these names, or the absence of any, until then. See `KernelCache::expects_change`.
-  std::unordered_map<std::string, Instant> changing_names;
-  Instant creating_until = {};
-  uint64_t records = 0;  // Counts the names that have been recorded as cached.
-  bool swept = false;    // It is on the list of those whose expired names get cleared away.
-  uint64_t changes = 0;  // Counts changes, so that an answer from before the latest one is not cached.
   // When this mount last made, moved or removed a name here without the servers, and their time then.
   struct OwnTime {
     int64_t modified = 0;
     int64_t servers_then = 0;
   };
   std::optional<OwnTime> own_time;
-  // How long its own mode, which its parent's entry holds, is known to be fresh.
-  Instant mode_fresh_until = {};
   std::weak_ptr<Inode> last_parent;  // Once it has lost its name.
-  bool to_be_removed = false;        // The next lookup of it clears its names from Linux's cache first.
   uint32_t requests = 0;  // The requests in progress, for which Linux may hold the directory's lock.
 };
 
@@ -87,7 +68,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   InodeRef parent;      // Null for the root, and once this mount has removed its name.
   uint64_t lookups = 0;
   uint32_t counted_names = 0;  // As the servers last said, if `is_counted`.
-  Instant uncached_until = {};
 
   std::unique_ptr<Directory> directory;
 

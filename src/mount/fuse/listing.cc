@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "mount/fuse/lookups.h"
 #include "preload/index_layout.h"
 
 namespace wick::mount {
@@ -77,18 +76,14 @@ Result<void> Listing::fetch_page(Tree& tree) {
   add_drafts();
   // Drafts that were opened by another path to this directory may not show here until they are published.
   const Capability& directory = directory_->entry.capability;
-  const auto others_write = [&] {
-    return tree.drafts.may_change(*directory_) &&
-           tree.inodes.directories(directory.port, directory.object).size() > 1;
-  };
-  if (others_write()) tree.drafts.wait_for_closes();
-  changes_ = directory_->directory->changes;
+  if (tree.drafts.may_change(*directory_) &&
+      tree.inodes.directories(directory.port, directory.object).size() > 1)
+    tree.drafts.wait_for_closes();
   auto page = WICK_TRY(tree.read([&](const Client& client) {
     return tree.committer.list_page(client, directory_->entry.capability, after_, began_);
   }));
   tree.inputs.saw_entries(*directory_, page.value);
   add_drafts();
-  fresh_until_ = merged.empty() && !others_write() ? page.fresh_until : Instant();
   complete_ = page.value.empty();
 
   for (; dots_ > 0; --dots_)
@@ -132,25 +127,7 @@ void Listing::look_for_end(Tree& tree, size_t room, bool plus) {
     size += ListingReply::record_size(entry.name, plus);
     if (size > room) return;
   }
-  // The two pages are only as fresh as the older.
-  const uint64_t changes = changes_;
-  const Instant fresh_until = fresh_until_;
   std::ignore = fetch_page(tree);
-  changes_ = changes;
-  fresh_until_ = std::min(fresh_until_, fresh_until);
-}
-
-Found Listing::inode_for(Tree& tree, const Entry& entry) const {
-  const bool fresh = changes_ == directory_->directory->changes && fresh_until_ > tree.loop.now();
-  // Linux never forgets "." and "..", so their inodes would be kept for good. A look at an output must be a
-  // lookup.
-  if (!fresh || entry.name == "." || entry.name == ".." ||
-      std::ranges::any_of(tree.inodes.at_name(*directory_, entry.name), &Inode::unpublished) ||
-      tree.outputs.may_cover(entry.name) ||
-      tree.replies.twins().is_in_doubt(tree.index, *directory_, entry)) {
-    return {};
-  }
-  return {tree.inodes.find_or_add(directory_, entry), fresh_until_};
 }
 
 uint64_t Listing::number_of(const Tree& tree, const Entry& entry) const {
@@ -168,19 +145,17 @@ Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t
   if (offset == preload::kEndOfListing) return {};
   if (place_) memory_.holders.erase(*std::exchange(place_, {}));
   const Finally count([this] { count_memory(); });
-  if (plus && tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
   tree.output_looks.listed(*directory_);
   WICK_TRY(seek(tree, offset));
   offset = asked_ = offset_;
   if (tree.processes.for_job()) look_for_end(tree, size, plus);
 
-  ListingReply reply(tree, request, directory_, size, plus);
+  ListingReply reply(tree, request, size, plus);
   for (const Entry& entry : entries_) {
     if (!reply.has_room_for(entry.name)) break;
     if (offset++ == last_offset()) give(entry.name);
     const bool is_last = tree.processes.for_job() && complete_ && &entry == &entries_.back();
-    reply.add(entry, number_of(tree, entry), plus && gives_inodes_ ? inode_for(tree, entry) : Found(),
-              is_last ? preload::kEndOfListing : offset);
+    reply.add(entry, number_of(tree, entry), nullptr, is_last ? preload::kEndOfListing : offset);
   }
   reply.send();
   return {};

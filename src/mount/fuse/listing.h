@@ -24,14 +24,11 @@ struct ListingMemory {
 
 class Listing final : public OpenDirectory {
  public:
-  // Giving Linux an inode for each name saves later lookups, but takes most of a listing's time.
-  Listing(InodeRef directory, bool gives_inodes, ListingMemory& memory)
-      : directory_(std::move(directory)), gives_inodes_(gives_inodes), memory_(memory) {}
+  Listing(InodeRef directory, ListingMemory& memory) : directory_(std::move(directory)), memory_(memory) {}
   Listing(const Listing&) = delete;
   Listing& operator=(const Listing&) = delete;
   ~Listing() override;
 
-  // With `plus`, entries come with their attributes, which saves Linux a lookup for each.
   Result<void> read(Tree& tree, Request& request, uint64_t offset, size_t size, bool plus) override;
 
  private:
@@ -40,22 +37,18 @@ class Listing final : public OpenDirectory {
   Result<void> seek(Tree& tree, uint64_t offset);
   Result<void> fetch_page(Tree& tree);
   void look_for_end(Tree& tree, size_t room, bool plus);
-  Found inode_for(Tree& tree, const Entry& entry) const;
   uint64_t number_of(const Tree& tree, const Entry& entry) const;
   void give(const std::string& name);
   void count_memory();
   void shed();
 
   InodeRef directory_;
-  bool gives_inodes_;
   std::deque<Entry> entries_;  // From `offset_` on.
   uint64_t offset_ = 0;
   std::string after_;
   size_t dots_ = 2;  // How many of "." and ".." come before the next page.
   bool complete_ = false;
   Instant began_ = kNever;  // When the program last sought, or started.
-  Instant fresh_until_ = {};
-  uint64_t changes_ = 0;
 
   std::deque<std::string> given_;  // The names before the offsets from `forgotten_ + 1` on.
   uint64_t forgotten_ = 0;

@@ -14,20 +14,18 @@
 namespace wick::mount {
 namespace {
 
-Result<Leased<std::optional<Entry>>> find_entry(Tree& tree, const Inode& parent, const std::string& name) {
-  const uint64_t changes = parent.directory->changes;
+Result<std::optional<Entry>> find_entry(Tree& tree, const Inode& parent, const std::string& name) {
   auto found = WICK_TRY(tree.read(
       [&](const Client& client) { return tree.committer.lookup(client, parent.entry.capability, name); }));
-  if (parent.directory->changes != changes) found.fresh_until = {};
   if (found.value) found.value->name = name;
-  return found;
+  return std::move(found.value);
 }
 
 // No inode has both a log's unsaved lines and those that another machine has added, so they are merged now.
 Result<void> merge_shared_logs(Tree& tree, const Inode& parent, const std::string& name) {
   const std::vector<InodeRef> logs = tree.drafts.unsaved_logs(parent, name);
   if (logs.empty()) return {};
-  const std::optional<Entry> entry = WICK_TRY(find_entry(tree, parent, name)).value;
+  const std::optional<Entry> entry = WICK_TRY(find_entry(tree, parent, name));
   for (const InodeRef& log : logs) {
     if (log->entry.version != (entry ? entry->version : 0) || logs.size() > 1 ||
         (log->writing && log->writing->is_merged()))
@@ -42,7 +40,7 @@ Result<void> notice_overtaking(Tree& tree, const Inode& parent, const std::strin
   for (const InodeRef& inode : tree.inodes.at_name(parent, name)) {
     const uint64_t version = inode->entry.version;
     std::optional<Entry> entry;
-    if (tree.drafts.may_be_overtaken(*inode)) entry = WICK_TRY(find_entry(tree, parent, name)).value;
+    if (tree.drafts.may_be_overtaken(*inode)) entry = WICK_TRY(find_entry(tree, parent, name));
     // The entry may come from a save or a rename of this mount's own that has not been answered yet.
     Semaphore::Held turn;
     if (tree.drafts.may_be_overtaken(*inode) && !is_ahead_of(entry, *inode))
@@ -79,36 +77,28 @@ bool tell_from_twin(Tree& tree, const Inode& parent, Inode& file) {
   return true;
 }
 
-// Brings a directory's time up to date, and returns how long it stays so. A link to a directory that has
-// gone must still be listed and removed, so only silence is an error.
-Result<Instant> refresh_time(Tree& tree, Inode& inode) {
+// Brings a directory's time up to date. A link to a directory that has gone must still be listed and removed,
+// so only silence is an error.
+Result<void> refresh_time(Tree& tree, Inode& inode) {
   if (tree.drafts.may_change(inode)) tree.drafts.collect_closes();
   const uint64_t object = inode.entry.capability.object;
   if (!tree.claimed.includes(object) && tree.behind.queue().touches(object)) tree.behind.queue().flush();
   const CachedDirectory* cached = tree.client.session.name_cache().cached(inode.entry.capability);
   if (cached == nullptr || !cached->time_for(claimant_of(tree.client)))
     tree.behind.habits().note_slow_look(object);
-  const uint64_t changes = inode.directory->changes;
   auto time = tree.read(
       [&](const Client& client) { return tree.committer.directory_time(client, inode.entry.capability); });
   if (!time) {
     if (is_silence(time.error())) return fail(std::move(time).error());
-    return Instant();
+    return {};
   }
   Inodes::note_servers_time(inode, time->value, tree.drafts.may_change(inode));
-  return inode.directory->changes == changes && !tree.drafts.may_change(inode) ? time->fresh_until
-                                                                               : Instant();
+  return {};
 }
 
-void answer_attributes(Tree& tree, Request& request, const InodeRef& inode, Instant fresh_until) {
-  fuse_attr_out out = {.attr = tree.inodes.attributes(*inode)};
-  const Instant for_file =
-      inode->follows_log || is_counted(inode->entry) || tree.outputs.may_cover(inode->entry.name) ? Instant()
-                                                                                                  : kNever;
-  const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
-                                inode->directory ? tree.replies.for_linux(request, fresh_until) : for_file};
-  tree.kernel_cache.record_attributes(request.thread(), inode, timeout.fresh_until);
-  request.answer_with(out, {&timeout, 1});
+void answer_attributes(Tree& tree, Request& request, const Inode& inode) {
+  request.answer_with(fuse_attr_out{.attr_valid = tree.replies.attributes_timeout(inode),
+                                    .attr = tree.inodes.attributes(inode)});
 }
 
 // Times beyond what 64 bits of nanoseconds hold become the nearest that fits, as on other file systems.
@@ -139,12 +129,8 @@ InodeRef rewritten_version(const Tree& tree, const Inode& inode) {
 }
 
 Result<bool> name_with_attributes(Tree& tree, const Inode& inode, const NameOptions& options) {
-  const Place place = {inode.parent, inode.entry.name};
-  if (const InodeRef closed = tree.drafts.sequels().borrow(place);
-      !closed || WICK_TRY(tree.publisher.publish_with_change(*closed, options, std::nullopt)).empty())
-    return false;
-  tree.kernel_cache.drop(*place.parent, place.name);
-  return true;
+  const InodeRef closed = tree.drafts.sequels().borrow({inode.parent, inode.entry.name});
+  return closed && !WICK_TRY(tree.publisher.publish_with_change(*closed, options, std::nullopt)).empty();
 }
 
 // Copiers and editors give a file that they have just saved the mode that it has. That would only move the
@@ -158,8 +144,8 @@ bool changes_nothing(Tree& tree, const Inode& inode, const NameOptions& options)
       std::abs(tree.committer.wall_time() - ours.changed) > kSameMoment.count())
     return false;
   const auto current = find_entry(tree, *parent, ours.name);
-  return current && current->value && current->value->version == ours.version &&
-         current->value->mode == ours.mode;
+  return current && *current && (*current)->version == ours.version &&
+         (*current)->mode == ours.mode;
 }
 
 // The draft may never be published, so the saved version gets the change too. But its writer's time is that
@@ -172,7 +158,7 @@ Result<bool> change_saved_version(Tree& tree, Inode& inode, const NameOptions& o
     saved.modified.reset();
   const Place place = {inode.parent, inode.entry.name};
   if (!saved.modified && !saved.mode) return false;
-  const std::optional<Entry> current = WICK_TRY(find_entry(tree, *place.parent, place.name)).value;
+  const std::optional<Entry> current = WICK_TRY(find_entry(tree, *place.parent, place.name));
   const bool is_needed =
       saved.modified || !is_version_of(current, inode.entry) || current->mode != saved.mode;
   if (is_needed) tree.drafts.wait_for_releases();
@@ -213,15 +199,7 @@ Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& opti
     tree.drafts.adopt(inode);
   }
   if (parent && !inode.unpublished() && !spoiled) {
-    const Result<void> changed = tree.publisher.set_saved_attributes(inode, options);
-    // Linux may have the name from an inode of a later version, unless it is a directory's.
-    if (inode.directory) {
-      tree.kernel_cache.changed(parent, std::string(inode.entry.name));
-    } else {
-      inode.uncached_until = tree.loop.now() + kUncachedAfterChange;
-      tree.kernel_cache.changed_through(inode);
-    }
-    WICK_TRY(changed);
+    WICK_TRY(tree.publisher.set_saved_attributes(inode, options));
   } else if (inode.id == FUSE_ROOT_ID) {
     // The root has no entry to keep a mode in, so that lasts only as long as the mount.
     const Target root = {inode.entry.capability};
@@ -241,16 +219,13 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
     return true;
   tree.drafts.wait_for_releases();
   if (!inode.parent || tree.outputs.covers({inode.parent, entry.name})) return false;
-  HardLinks links(tree);
-  const Result<bool> changed = links.set_attributes(inode, options);
-  links.refresh_linux();
-  return changed;
+  return HardLinks(tree).set_attributes(inode, options);
 }
 
 }  // namespace
 
-Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
-  if (tree.behind.prepare_lookup({parent, name})) return Found{};
+Result<InodeRef> find(Tree& tree, const InodeRef& parent, const std::string& name) {
+  if (tree.behind.prepare_lookup({parent, name})) return nullptr;
   WICK_TRY(merge_shared_logs(tree, *parent, name));
   WICK_TRY(notice_overtaking(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name);
@@ -259,86 +234,56 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
     WICK_TRY(tree.drafts.wait_until_named(*draft));
     tree.behind.queue().wait_for_sent(*parent, name);
   }
-  Found found = {tree.inodes.unpublished(*parent, name)};
-  if (const InodeRef log = found.inode ? nullptr : tree.drafts.unwritten_output(*parent, name);
-      log && log->awaits_appender)
-    found.inode = log;
-  if (!found.inode) {
-    if (is_written_by_another_path(tree, *parent, name)) tree.drafts.wait_for_closes();
-    const auto entry = WICK_TRY(find_entry(tree, *parent, name));
-    found = {tree.inodes.unpublished(*parent, name), entry.fresh_until};
-    if (is_written_by_another_path(tree, *parent, name)) found.fresh_until = {};
-    if (tree.outputs.hides(*parent, name)) {
-      found.fresh_until = {};
-    } else if (!found.inode && entry.value) {
-      found.inode = tree.inodes.find_or_add(parent, *entry.value);
-    }
-  }
-  if (const ClaimedRef own = tree.claimed.find_open(parent->entry.capability)) {
-    found.claimed = true;
-    if (found.inode && found.inode->unpublished()) found.fresh_until = tree.claimed.fresh_until(*own);
-  }
-  return found;
+  if (InodeRef draft = tree.inodes.unpublished(*parent, name)) return draft;
+  if (InodeRef log = tree.drafts.unwritten_output(*parent, name); log && log->awaits_appender) return log;
+  if (is_written_by_another_path(tree, *parent, name)) tree.drafts.wait_for_closes();
+  const std::optional<Entry> entry = WICK_TRY(find_entry(tree, *parent, name));
+  if (InodeRef draft = tree.inodes.unpublished(*parent, name)) return draft;
+  return entry && !tree.outputs.hides(*parent, name) ? tree.inodes.find_or_add(parent, *entry) : nullptr;
 }
 
 Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const std::string& name) {
   if (name.size() > kMaxNameSize) return request.refuse(ENAMETOOLONG);
-  tree.kernel_cache.asked_for(*parent, name);
   const Finally count(
       [&, began = tree.loop.now()] { tree.retries.waited(request, tree.loop.now() - began); });
   const auto lock = tree.kernel_cache.lock_held(parent);
-  const auto in_hand = tree.kernel_cache.late_replies().add_lookup(
-      {parent, name}, [&](const InodeRef& listed) { tree.replies.answer(request, parent, name, {listed}); });
-  tree.renewals.before_lookup(request.thread(), *parent, name);
-  if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
+  // A directory's search bit does not bind a workstation's root.
+  if (tree.inodes.uid() != 0 || tree.processes.for_job()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
-  Found found = WICK_TRY(find(tree, parent, name));
-  if (const InodeRef next = tree.retries.sent_to(request, {parent, name})) found = {next};
+  InodeRef found = WICK_TRY(find(tree, parent, name));
+  if (const InodeRef next = tree.retries.sent_to(request, {parent, name})) found = next;
   // The name may change while the other is looked up.
-  if (found.inode && tell_from_twin(tree, *parent, *found.inode)) found = WICK_TRY(find(tree, parent, name));
+  if (found && tell_from_twin(tree, *parent, *found)) found = WICK_TRY(find(tree, parent, name));
   if (!tree.outputs.empty() && !tree.inputs.is_lister(request.thread()))
-    WICK_TRY(tree.output_looks.looked_up({parent, name}, found.inode.get(), request.thread()));
-  if (found.inode && found.inode->directory && std::exchange(found.inode->directory->to_be_removed, false)) {
-    tree.kernel_cache.clear(found.inode);
-    found.fresh_until = {};
-  }
+    WICK_TRY(tree.output_looks.looked_up({parent, name}, found.get(), request.thread()));
   tree.index.looked_up(*parent, name);
-  if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
-  if (!request.is_answered()) tree.replies.answer(request, parent, name, found);
+  if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found != nullptr);
+  if (!request.is_answered()) tree.replies.answer(request, found);
   return {};
 }
 
 // A process in a directory may be unable to read its parent, so this never fails.
-Instant refresh_mode(Tree& tree, Inode& directory) {
+void refresh_mode(Tree& tree, Inode& directory) {
   const InodeRef parent = directory.parent;
-  Instant& fresh_until = directory.directory->mode_fresh_until;
-  if (!parent) return fresh_until = kNever;
-  const auto found = find_entry(tree, *parent, std::string(directory.entry.name));
-  if (!found || !found->value || found->value->capability != directory.entry.capability) {
-    // It has been moved to where this mount does not know, and keeps the mode that it had.
-    fresh_until = found ? found->fresh_until : Instant();
-    return {};
-  }
-  if (found->value->version >= directory.entry.version) {
-    directory.entry.version = found->value->version;
-    directory.entry.mode = found->value->mode;
-    directory.entry.changed = found->value->changed;
-  }
-  return fresh_until = found->fresh_until;
+  if (!parent) return;
+  const std::optional<Entry> found =
+      find_entry(tree, *parent, std::string(directory.entry.name)).value_or(std::nullopt);
+  // One that has been moved to where this mount does not know keeps the mode that it had.
+  if (!found || found->capability != directory.entry.capability || found->version < directory.entry.version)
+    return;
+  directory.entry.version = found->version;
+  directory.entry.mode = found->mode;
+  directory.entry.changed = found->changed;
 }
 
 Result<void> get_attributes(Tree& tree, Request& request, const InodeRef& inode) {
-  Instant fresh_until = kNever;
   if (inode->directory) {
-    const InodeRef parent = inode->parent;
-    const uint64_t changes = parent ? parent->directory->changes : 0;
-    fresh_until = refresh_mode(tree, *inode);
-    fresh_until = std::min(fresh_until, WICK_TRY(refresh_time(tree, *inode)));
-    if (parent && parent->directory->changes != changes) fresh_until = {};
+    refresh_mode(tree, *inode);
+    WICK_TRY(refresh_time(tree, *inode));
     tree.index.described(*inode);
   }
   if (is_counted(inode->entry)) inode->counted_names = WICK_TRY(count_names(tree, Entry(inode->entry)));
-  answer_attributes(tree, request, inode, fresh_until);
+  answer_attributes(tree, request, *inode);
   return {};
 }
 
@@ -366,11 +311,8 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());
     if (!WICK_TRY(changed)) return request.refuse(EPERM);
     if (inode->directory && options.modified) tree.inodes.forget_own_time(*inode);
-    // Linux holds the directory's lock for this call, so the names in it cannot be dropped.
-    if (inode->directory && (inode->entry.mode & S_IXUSR) == 0 && tree.kernel_cache.checks_search())
-      tree.loop.sleep_until(KernelCache::holds_any_until(*inode));
   }
-  answer_attributes(tree, request, inode, {});
+  answer_attributes(tree, request, *inode);
   return {};
 }
 

@@ -17,8 +17,6 @@
 namespace wick::mount {
 namespace {
 
-// Runs a change, which returns whether Linux took its answer. If Linux did not hear of a change that may have
-// happened, it must forget those names.
 template <typename Change>
 Result<void> change_names(Tree& tree, Request& request, const Place& first, const Place& second,
                           Change change) {
@@ -27,33 +25,23 @@ Result<void> change_names(Tree& tree, Request& request, const Place& first, cons
     if (const int refusal = refusal_to_change_names(tree, request, *place->parent))
       return request.refuse(refusal);
   }
-  {
-    const auto first_lock = tree.kernel_cache.lock_held(first.parent);
-    const auto second_lock = tree.kernel_cache.lock_held(second.parent);
-    Result<void> known = tree.outputs.recognise(first);
-    if (known && &second != &first) known = tree.outputs.recognise(second);
-    const Result<bool> heard = known ? change() : fail(known.error());
-    if (heard && *heard) return {};
-    if (!heard) {
-      tree.open_changes.failed(first.name, heard.error());
-      request.refuse(heard.error());
-      if (heard.error().code != Code::outcome_unknown) return {};
-    }
-  }
-  for (const Place* place : {&first, &second}) tree.kernel_cache.drop(*place->parent, place->name);
-  return {};
+  const auto first_lock = tree.kernel_cache.lock_held(first.parent);
+  const auto second_lock = tree.kernel_cache.lock_held(second.parent);
+  Result<void> outcome = tree.outputs.recognise(first);
+  if (outcome && &second != &first) outcome = tree.outputs.recognise(second);
+  if (outcome) outcome = change();
+  if (!outcome) tree.open_changes.failed(first.name, outcome.error());
+  return outcome;
 }
 
 // `make` gives the new name's inode.
 template <typename Make>
 Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make make) {
-  if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request, place);
-  return change_names(tree, request, place, place, [&]() -> Result<bool> {
+  return change_names(tree, request, place, place, [&]() -> Result<void> {
     const InodeRef inode = WICK_TRY(make());
     tree.brackets.made(place, true);
-    tree.kernel_cache.changed(place.parent, place.name);
-    place.parent->directory->cached_names.erase(place.name);
-    return tree.replies.answer(request, place.parent, place.name, {inode});
+    tree.replies.answer(request, inode);
+    return {};
   });
 }
 
@@ -271,7 +259,6 @@ Result<bool> rename_as_sequel(Tree& tree, const Place& from, const Place& to, bo
     return false;
   replaced.unlink(links);
   tree.inodes.move(*closed, to.parent, to.name);
-  for (const Place* place : {&from, &to}) tree.kernel_cache.changed(place->parent, place->name);
   return true;
 }
 
@@ -298,58 +285,12 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal, 
   return {};
 }
 
-// Linux moves a name's timeout along with it, to where no lease covers it. ESTALE makes it look the name up
-// again first, which is the chance to take that timeout away.
-bool must_look_up_again(Tree& tree, const Place& from, const Place& to) {
-  if (!tree.kernel_cache.holds(*from.parent, from.name)) return false;
-  // A claim covers the new name as well as a lease would.
-  const ClaimedRef own = tree.claimed.find_open(to.parent->entry.capability);
-  if (own && tree.claimed.fresh_until(*own) >= from.parent->directory->cached_names.at(from.name).until) {
-    tree.kernel_cache.moved(from, to);
-    tree.kernel_cache.late_replies().will_move(from, to, tree.claimed.fresh_until(*own));
-    return false;
-  }
-  tree.kernel_cache.late_replies().will_move(from, to, tree.loop.now());
-  tree.kernel_cache.expect_change(*from.parent, from.name);
-  for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name)) {
-    inode->uncached_until = tree.loop.now() + kUncachedAfterChange;
-  }
-  return true;
-}
-
-// A repeat that comes late has had the name with a timeout again, and cannot be sent back a second time.
-void outwait_new_timeout(Tree& tree, const Place& from) {
-  KernelCache& cache = tree.kernel_cache;
-  if (!cache.holds(*from.parent, from.name) || cache.expects_change(*from.parent, from.name, false)) return;
-  cache.expect_change(*from.parent, from.name);
-  tree.loop.sleep_until(from.parent->directory->cached_names.at(from.name).until);
-}
-
-// Removing a directory outdates the names that Linux has from it, which cannot be dropped while Linux holds
-// its lock for the removal. The lookup that follows ESTALE can drop them, which saves waiting for their
-// lease.
-bool must_clear_first(Tree& tree, const Request& request, const Place& place) {
-  if (tree.retries.is_retry(request, place)) return false;
-  bool must = false;
-  for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) {
-    if (inode->directory && KernelCache::holds_any_until(*inode) > tree.loop.now())
-      must = inode->directory->to_be_removed = true;
-  }
-  return must;
-}
-
 }  // namespace
-
-bool must_forget_absence(Tree& tree, const Request& request, const Place& place) {
-  if (tree.claimed.find_open(place.parent->entry.capability)) return false;
-  place.parent->directory->creating_until = tree.loop.now() + kChangingFor;
-  return !tree.retries.is_retry(request, place) && tree.kernel_cache.holds(*place.parent, place.name);
-}
 
 Result<void> make_directory(Tree& tree, Request& request, const Place& place, uint32_t mode) {
   return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
     // Linux leaves it to the file system to pass this bit on.
-    if (place.parent->directory->mode_fresh_until <= tree.loop.now()) refresh_mode(tree, *place.parent);
+    refresh_mode(tree, *place.parent);
     mode |= place.parent->entry.mode & S_ISGID;
     if (InodeRef made = tree.behind.make_directory(place, mode)) return made;
     tree.drafts.wait_for_releases();
@@ -395,7 +336,7 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
   for (const Place* each : {&source, &place}) WICK_TRY(tree.outputs.recognise(*each));
   if (tree.outputs.covers(source) || tree.outputs.covers(place)) return request.refuse(EPERM);
   HardLinks links(tree);
-  const Result<void> outcome = make_entry(tree, request, place, [&]() -> Result<InodeRef> {
+  return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
     if (InodeRef made = tree.behind.link(*inode, place)) return made;
     if (const std::optional<Entry> made = WICK_TRY(links.add_as_sequel(*inode, place)))
       return tree.inodes.add(place.parent, *made);
@@ -405,17 +346,13 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
     if (!inode->parent) return fail(Code::not_found);
     return tree.inodes.add(place.parent, WICK_TRY(links.add(*inode, place)));
   });
-  links.refresh_linux();
-  return outcome;
 }
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
-  if (removal == Removal::only_directory && must_clear_first(tree, request, place))
-    return tree.retries.ask_for(request, place);
   if (const int refusal = WICK_TRY(tree.link_removals.refusal(request, place)))
     return request.refuse(refusal);
   HardLinks links(tree);
-  const Result<void> outcome = change_names(tree, request, place, place, [&]() -> Result<bool> {
+  return change_names(tree, request, place, place, [&]() -> Result<void> {
     tree.brackets.before_removal(place);
     if (tree.behind.remove(place, removal)) {
       unlink_inodes(tree, place);
@@ -425,29 +362,17 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
       return fail(removed.error());
     }
     tree.brackets.removed(place);
-    tree.kernel_cache.changed(place.parent, place.name);
-    const bool heard = request.answer();
-    if (heard) place.parent->directory->cached_names.erase(place.name);
-    return heard;
+    return {};
   });
-  links.refresh_linux();
-  return outcome;
 }
 
 Result<void> move_name(Tree& tree, Request& request, const Place& from, const Place& to, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
   tree.output_looks.overwrites(to, request.thread());
-  const bool is_repeat = tree.retries.is_retry(request, from);
-  if (!is_repeat && must_look_up_again(tree, from, to)) return tree.retries.ask_for(request, from);
   HardLinks links(tree);
-  const Result<void> outcome = change_names(tree, request, from, to, [&]() -> Result<bool> {
-    if (is_repeat) outwait_new_timeout(tree, from);
-    // Linux sends this for two paths to one directory, or if the name changed between its two lookups. It
-    // must then forget what they found.
-    if (directory_of(from).same_object(directory_of(to)) && from.name == to.name) {
-      request.answer();
-      return false;
-    }
+  return change_names(tree, request, from, to, [&]() -> Result<void> {
+    // Linux sends this for two paths to one directory, or if the name changed between its two lookups.
+    if (directory_of(from).same_object(directory_of(to)) && from.name == to.name) return {};
     tree.brackets.before_rename(from, to);
     const bool moves_input = tree.moved_inputs.is_moved_by(from, to);
     if (!moves_input && tree.behind.move(from, to, flags == 0)) {
@@ -455,9 +380,9 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       unlink_inodes(tree, to);
       for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name))
         tree.inodes.move(*inode, to.parent, to.name);
-      return request.answer();
+      return {};
     }
-    if (WICK_TRY(rename_as_sequel(tree, from, to, flags == 0, links))) return request.answer();
+    if (WICK_TRY(rename_as_sequel(tree, from, to, flags == 0, links))) return {};
     // A close that relies on the old name's claim must not be left without one while it moves. Only a call
     // to the servers would end that claim meanwhile, and a file that they have never had needs none.
     if (!has_only_new_draft(tree, from)) tree.claimed_names.give_back(directory_of(from), from.name);
@@ -468,13 +393,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     for (NamedFile* each : {&source, &replaced}) WICK_TRY(each->ask_servers());
     if (replaced.has_drafts_inside()) return fail(Code::not_empty);
     WICK_TRY(spare_linked_directory(tree, from, to, replaced));
-    // A rename between two names of one file does nothing. Linux takes them for two files, so it must forget
-    // both.
+    // A rename between two names of one file does nothing. Linux takes them for two files.
     if (source.has_links() && replaced.has_links() &&
-        source.inodes.back()->number == replaced.inodes.back()->number) {
-      request.answer();
-      return false;
-    }
+        source.inodes.back()->number == replaced.inodes.back()->number)
+      return {};
     const bool declared = tree.outputs.holds(from) || tree.outputs.holds(to);
     if (declared) WICK_TRY(adopt_source(tree, from, source));
     DraftMove how = source.draft ? DraftMove::alone : DraftMove::follows_entry;
@@ -501,15 +423,11 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     tree.brackets.renamed(from, to, flags != 0);
     replaced.unlink(links);
     for (const InodeRef& inode : source.inodes) tree.inodes.move(*inode, to.parent, to.name);
-    tree.kernel_cache.changed(from.parent, from.name);
-    tree.kernel_cache.changed(to.parent, to.name);
     if (source.draft) tree.drafts.moved(*source.draft);
     if (source.draft && source.draft->writing && source.draft->writing->handles > 0)
       tree.behind.expect_close(source.draft);
-    return request.answer();
+    return {};
   });
-  links.refresh_linux();
-  return outcome;
 }
 
 }  // namespace wick::mount

@@ -6,10 +6,6 @@
 
 namespace wick::mount {
 
-// For a call that asks the servers for a new name: whether it must first be answered with ESTALE, so that
-// Linux gives up its timeout for the name's absence.
-bool must_forget_absence(Tree& tree, const Request& request, const Place& place);
-
 Result<void> make_directory(Tree& tree, Request& request, const Place& place, uint32_t mode);
 Result<void> make_symlink(Tree& tree, Request& request, const Place& place, const std::string& points_to);
 Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, const Place& place);

@@ -6,24 +6,18 @@
 
 namespace wick::mount {
 
-ListingReply::ListingReply(Tree& tree, Request& request, const InodeRef& directory, size_t size, bool plus)
-    : tree_(tree), request_(request), directory_(directory), plus_(plus), bytes_(size, '\0') {}
+ListingReply::ListingReply(Tree& tree, Request& request, size_t size, bool plus)
+    : tree_(tree), request_(request), plus_(plus), bytes_(size, '\0') {}
 
 size_t ListingReply::record_size(std::string_view name, bool plus) {
   return (plus ? sizeof(fuse_entry_out) : 0) + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
 }
 
-void ListingReply::add(const Entry& entry, uint64_t number, const Found& found, uint64_t next) {
+void ListingReply::add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next) {
   char* record = bytes_.data() + std::exchange(used_, used_ + record_size(entry.name, plus_));
-  // Linux would look a name with no timeout up anyway, and the listing could meanwhile wait behind that
-  // lookup.
-  if (found.inode &&
-      ReplyGuard::worth_caching(tree_.replies.name_for_linux(request_, *directory_, entry.name, found),
-                                tree_.loop.now())) {
-    const auto fields =
-        tree_.replies.describe(request_, directory_, entry.name, found, *new (record) fuse_entry_out{});
-    timeouts_.insert(timeouts_.end(), fields.begin(), fields.end());
-    given_.push_back(found.inode->id);
+  if (inode) {
+    new (record) fuse_entry_out(tree_.replies.describe(inode));
+    given_.push_back(inode->id);
   }
   if (plus_) record += sizeof(fuse_entry_out);
   const fuse_dirent dirent = {.ino = number,
@@ -35,8 +29,7 @@ void ListingReply::add(const Entry& entry, uint64_t number, const Found& found, 
 }
 
 void ListingReply::send() {
-  tree_.kernel_cache.late_replies().listed(request_.thread());
-  if (request_.answer({bytes_.data(), used_}, timeouts_)) return;
+  if (request_.answer({bytes_.data(), used_})) return;
   for (const uint64_t id : given_) tree_.inodes.forget(id, 1);
 }
 

@@ -21,22 +21,20 @@ class OpenDirectory {
 // Its owner must not block between `add` and `send`.
 class ListingReply {
  public:
-  ListingReply(Tree& tree, Request& request, const InodeRef& directory, size_t size, bool plus);
+  ListingReply(Tree& tree, Request& request, size_t size, bool plus);
 
   static size_t record_size(std::string_view name, bool plus);
   bool has_room_for(std::string_view name) const { return used_ + record_size(name, plus_) <= bytes_.size(); }
-  // `found` may be empty. `next` is the offset from which Linux goes on after this entry.
-  void add(const Entry& entry, uint64_t number, const Found& found, uint64_t next);
+  // `inode` may be null. `next` is the offset from which Linux goes on after this entry.
+  void add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next);
   void send();
 
  private:
   Tree& tree_;
   Request& request_;
-  const InodeRef& directory_;
   bool plus_;
   std::string bytes_;
   size_t used_ = 0;
-  std::vector<TimeoutField> timeouts_;
   std::vector<uint64_t> given_;
 };
 

@@ -120,7 +120,6 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   for (const InodeRef& other : tree.inodes.at_name(*parent, inode.entry.name))
     other->superseded |= other->is(EntryKind::file) && !other->being_written();
   if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND) adopt_followers(tree, inode);
-  tree.kernel_cache.changed(parent, std::string(inode.entry.name));
   // A late fill would undo a write.
   return tree.kernel_cache.fills().outwait(inode.id);
 }
@@ -164,8 +163,6 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   tree.moved_inputs.note_made(*inode);
   tree.brackets.made(place, (flags & O_EXCL) != 0);
   if (may_read_old_bytes(flags)) tree.output_looks.watch(inode);
-  tree.kernel_cache.changed(place.parent, place.name);
-  place.parent->directory->cached_names.erase(place.name);
   return inode;
 }
 
@@ -263,16 +260,13 @@ Result<void> create_file(Tree& tree, Request& request, const Place& place, uint3
   if (const int refusal = refusal_to_change_names(tree, request, *place.parent))
     return request.refuse(refusal);
   if (!may_read_old_bytes(flags)) tree.output_looks.overwrites(place, request.thread());
-  if ((flags & O_EXCL) != 0 && must_forget_absence(tree, request, place))
-    return tree.retries.ask_for(request, place);
   const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, flags));
   tree.behind.expect_close(inode);
   struct {
     fuse_entry_out entry;
     fuse_open_out handle;
-  } out = {{}, handle_for(tree, request, *inode, flags | O_CREAT)};
-  if (request.answer_with(out, tree.replies.describe(request, place.parent, place.name, {inode}, out.entry)))
-    return {};
+  } out = {tree.replies.describe(inode), handle_for(tree, request, *inode, flags | O_CREAT)};
+  if (request.answer_with(out)) return {};
   tree.inodes.forget(inode->id, 1);
   return undo_open(tree, inode, Access::write);
 }
@@ -283,7 +277,7 @@ Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_
     return request.refuse(refusal);
   const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, O_WRONLY | O_EXCL));
   WICK_TRY(release_file(tree, inode, Access::write));
-  tree.replies.answer(request, place.parent, place.name, {inode});
+  tree.replies.answer(request, inode);
   return {};
 }
 

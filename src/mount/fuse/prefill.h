@@ -1,4 +1,4 @@
-// A directory as the sandbox's lister sees it: only the names that the job is about to use. Once Linux has
+// A directory as the sandbox's lister sees it: only the files that the job is about to read. Once Linux has
 // those, it is given the small files' pages too.
 #pragma once
 
@@ -8,16 +8,13 @@ namespace wick::mount {
 
 class Prefill final : public OpenDirectory {
  public:
-  // On a workstation the lister is a helper of `Renewals`, and the names are given here.
-  Prefill(InodeRef directory, std::optional<Renewals::Names> renewed)
-      : directory_(std::move(directory)), renewed_(std::move(renewed)) {}
+  explicit Prefill(InodeRef directory) : directory_(std::move(directory)) {}
 
   Result<void> read(Tree& tree, Request& request, uint64_t offset, size_t size, bool plus) override;
   void closed(Tree& tree) override;
 
  private:
   InodeRef directory_;
-  std::optional<Renewals::Names> renewed_;
   std::vector<InodeRef> to_be_read_;
 };
 

@@ -67,9 +67,8 @@ Request::Request(Loop& loop, const Processes& processes, fuse_req_t request)
 
 Request::~Request() { std::ignore = refuse(ENOTCONN); }
 
-bool Request::answer(std::string_view bytes, std::span<const TimeoutField> timeouts) {
+bool Request::answer(std::string_view bytes) {
   if (unanswered_ == nullptr) return false;
-  const ReplyGuard guard(timeouts, loop_.now());
   return fuse_reply_buf(std::exchange(unanswered_, nullptr), bytes.data(), bytes.size()) == 0;
 }
 

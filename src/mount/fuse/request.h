@@ -11,7 +11,6 @@
 #include <string_view>
 
 #include "mount/drafts/processes.h"
-#include "mount/freshness/reply_guard.h"
 #include "mount/fuse/fuse.h"
 #include "wick/bytes.h"
 #include "wick/error.h"
@@ -35,11 +34,11 @@ class Request {
   uid_t user() const { return user_; }
   bool is_answered() const { return unanswered_ == nullptr; }
 
-  bool answer(std::string_view bytes = {}, std::span<const TimeoutField> timeouts = {});
+  bool answer(std::string_view bytes = {});
   void answer_in_parts(std::span<const Bytes> parts);  // May block.
   template <typename Reply>
-  bool answer_with(const Reply& reply, std::span<const TimeoutField> timeouts = {}) {
-    return answer({reinterpret_cast<const char*>(&reply), sizeof reply}, timeouts);
+  bool answer_with(const Reply& reply) {
+    return answer({reinterpret_cast<const char*>(&reply), sizeof reply});
   }
 
   // Runs a wait that any signal ends, as one for a lock. False if one did, and the wait has been cancelled.

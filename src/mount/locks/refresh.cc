@@ -99,7 +99,6 @@ Result<void> notice_displacement(Tree& tree, Inode& inode) {
         writing->let_go_of_name();
         writing->forget_emptying();
       }
-      tree.kernel_cache.drop(*place.parent, place.name);
     }
   } else if (inode.parent) {
     return {};

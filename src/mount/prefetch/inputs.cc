@@ -25,7 +25,7 @@ void Inputs::finish() {
   prefetcher_.reset();
 }
 
-std::deque<PrefillQueue::Name>& Inputs::to_prefill(const Inode& directory) {
+std::deque<std::string>& Inputs::to_prefill(const Inode& directory) {
   return prefill_.waiting(path_of(directory).value_or("/"));
 }
 
@@ -39,9 +39,9 @@ void Inputs::saw_entries(const Inode& directory, std::span<const Entry> entries)
     prefetcher_->saw_entries(*folder, entries);
 }
 
-bool Inputs::listed(const Inode& directory) {
+void Inputs::listed(const Inode& directory) {
   auto path = prefetcher_ ? path_of(directory) : std::nullopt;
-  return path && prefetcher_->listed(std::move(*path));
+  if (path) prefetcher_->listed(std::move(*path));
 }
 
 void Inputs::give_pages(KernelCache& kernel_cache, const InodeRef& file) {

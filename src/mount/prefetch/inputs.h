@@ -19,10 +19,7 @@ namespace wick::mount {
 class Inputs {
  public:
   Inputs(const Client& client, const ClaimedDirectories& claimed, JobCaches* caches, Descriptor lister)
-      : client_(client),
-        claimed_(claimed),
-        caches_(caches),
-        prefill_(client.session.loop(), std::move(lister)) {}
+      : client_(client), claimed_(claimed), caches_(caches), prefill_(std::move(lister)) {}
 
   void start(CommandLine command);
   // For when the command has ended by itself.
@@ -30,14 +27,13 @@ class Inputs {
 
   // Whether a request comes from the thread that has Linux ask for the names in `to_prefill`.
   bool is_lister(pid_t thread) const { return prefill_.is_lister(thread); }
-  std::deque<PrefillQueue::Name>& to_prefill(const Inode& directory);
+  std::deque<std::string>& to_prefill(const Inode& directory);
 
   // None of these blocks.
   void looked_up(const Inode& parent, std::string_view name, bool exists);
   // For each page of saved entries that a listing fetches.
   void saw_entries(const Inode& directory, std::span<const Entry> entries);
-  // False if no profile says which of its names the job goes on to use.
-  bool listed(const Inode& directory);
+  void listed(const Inode& directory);
   // Starts to give Linux what the job will probably read of a large file, if nobody has opened it yet.
   void give_pages(KernelCache& kernel_cache, const InodeRef& file);
   PageGiver& pages() { return pages_; }

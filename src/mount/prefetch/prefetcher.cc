@@ -94,7 +94,7 @@ void Prefetcher::follow(Lesson& lesson) {
   lesson.has_stale_hints = found.hints != lesson.profile.hints;
   // Only the owner's own profiles are given to Linux, because a job can see which folders the lister opens.
   for (size_t index = 0; index < likely.size() && lesson.audience == Audience::owner; ++index) {
-    if (found.entries[index]) prefill_.expect(likely[index]->path, likely[index]->need == Need::contents);
+    if (found.entries[index] && likely[index]->need == Need::contents) prefill_.expect(likely[index]->path);
   }
   prefill_.start();
   threads_.spawn([this, likely, entries = found.entries] { fetcher_.fetch(likely, entries); });
@@ -129,11 +129,7 @@ void Prefetcher::saw_entries(std::string_view folder, std::span<const Entry> ent
     threads_.spawn([this, files = std::move(files)] { references_.follow_namesakes(files); });
 }
 
-bool Prefetcher::listed(std::string folder) {
-  const bool expected = expected_.contains(folder);
-  log_.add(std::move(folder), Need::listing);
-  return expected;
-}
+void Prefetcher::listed(std::string folder) { log_.add(std::move(folder), Need::listing); }
 
 bool Prefetcher::opened(const std::string& path, const Entry& entry,
                         std::shared_ptr<const ChunkSet> chunks_read) {

@@ -30,8 +30,8 @@ class Prefetcher {
   // What the job does. None of these blocks.
   void looked_up(std::string_view folder, std::string_view name, bool exists);
   void saw_entries(std::string_view folder, std::span<const Entry> entries);
-  // These two return false if no profile had expected it.
-  bool listed(std::string folder);
+  void listed(std::string folder);
+  // False if no profile had expected it.
   bool opened(const std::string& path, const Entry& file, std::shared_ptr<const ChunkSet> chunks_read);
   void read(uint64_t object, files::Extent extent) { fetcher_.note_read(object, extent); }
 

@@ -11,18 +11,16 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostExpected = 32768;
-// About as many as a program that does little but open files uses while Linux keeps them.
 constexpr size_t kWindow = 192;
 constexpr size_t kLeastOrder = 64;
-constexpr Duration kKeptFor = 120ms;
 // Listing a folder takes two trips through FUSE, so it pays only for at least this many names.
 constexpr size_t kLeastInAFolder = 2;
 
 }  // namespace
 
-void PrefillQueue::expect(const std::string& path, bool will_be_read) {
+void PrefillQueue::expect(const std::string& path) {
   if (path.empty() || expected_.size() == kMostExpected || places_.contains(path)) return;
-  expected_.emplace_back(path, will_be_read);
+  expected_.emplace_back(path);
   places_.emplace(expected_.back().path, expected_.size() - 1);
 }
 
@@ -37,27 +35,26 @@ void PrefillQueue::reached(std::string_view path) {
 void PrefillQueue::order_from(size_t first, size_t least) {
   if (lister_thread_ == 0 && recv(lister_.get(), &lister_thread_, sizeof lister_thread_, MSG_DONTWAIT) <= 0)
     return;
-  const Instant now = loop_.now();
-  const auto is_due = [now](const Expected& each) { return !each.reached && each.stale_at <= now; };
+  const auto is_due = [](const Expected& each) { return !each.reached && !each.ordered; };
   const auto begin = expected_.begin() + static_cast<ptrdiff_t>(first);
   const auto end = begin + static_cast<ptrdiff_t>(std::min(kWindow, expected_.size() - first));
   if (begin == end || (!is_due(*begin) && std::cmp_less(std::count_if(begin, end, is_due), least))) return;
 
   // Each folder comes where its first name does.
-  std::vector<std::pair<std::string, std::vector<Name>>> folders;
+  std::vector<std::pair<std::string, std::vector<std::string>>> folders;
   for (Expected& each : std::ranges::subrange(begin, end)) {
     if (!is_due(each)) continue;
-    each.stale_at = now + kKeptFor;
+    each.ordered = true;
     const std::string_view folder = folder_of(each.path);
     auto found =
         std::ranges::find(folders, folder, [](const auto& item) -> std::string_view { return item.first; });
     if (found == folders.end()) found = folders.insert(found, {std::string(folder), {}});
-    found->second.emplace_back(each.path.substr(each.path.rfind('/') + 1), each.will_be_read);
+    found->second.emplace_back(each.path.substr(each.path.rfind('/') + 1));
   }
   std::string order;
   for (auto& [folder, names] : folders) {
     if (names.size() < kLeastInAFolder || order.size() + folder.size() + 2 > kLargestPrefillOrder) continue;
-    std::deque<Name>& queue = waiting_[folder];
+    std::deque<std::string>& queue = waiting_[folder];
     if (queue.size() > kWindow) queue.clear();
     std::ranges::move(names, std::back_inserter(queue));
     order.append(folder.empty() ? "." : folder).push_back('\0');

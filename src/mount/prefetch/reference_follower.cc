@@ -91,7 +91,7 @@ std::vector<ReferenceFollower::Found> ReferenceFollower::fetch_bytes(std::vector
     mentioned += std::min(each.file.size, files::kBytesPrefetched);
   for (Found& each : wanted) {
     if (bytes_ >= kMostBytes) break;
-    prefill_.expect(each.path, /*will_be_read=*/true);
+    prefill_.expect(each.path);
     if (is_expected_(each.path) || !followed_.insert(each.file.capability.object).second) continue;
     const uint64_t bytes = std::min(each.file.size, files::kBytesPrefetched);
     if (is_large_mention(each)) {

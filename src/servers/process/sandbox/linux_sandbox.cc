@@ -200,16 +200,12 @@ class LinuxSandbox final : public Sandbox {
     tell({Note::Kind::signal, number});
   }
 
-  void set_paused(bool paused) override {
-    paused_ = paused;
-    stop_or_continue();
-  }
+  void set_paused(bool paused) override { tell({Note::Kind::signal_all, paused ? SIGSTOP : SIGCONT}); }
 
   void terminate() override {
     signalled_ = terminated_ = true;
-    paused_ = false;
     std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate});
-    stop_or_continue();
+    tell({Note::Kind::signal_all, SIGCONT});
   }
 
   void kill() override {
@@ -224,13 +220,6 @@ class LinuxSandbox final : public Sandbox {
   }
 
  private:
-  void set_stalled(bool stalled) {
-    stalled_ = stalled;
-    stop_or_continue();
-  }
-
-  void stop_or_continue() { tell({Note::Kind::signal_all, paused_ || stalled_ ? SIGSTOP : SIGCONT}); }
-
   // Until it is known which sandbox will run the command, the note is kept.
   void tell(const Note& note) {
     if (!edition_) {
@@ -276,10 +265,10 @@ class LinuxSandbox final : public Sandbox {
     if (input_closed_) close_input();
     if (killed_) return {};
 
-    mount_ = WICK_TRY(context_.mounts(
-        client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
-                 static_cast<uint32_t>(ready.note.value), ready.note.gid, descriptors_[kLister].release(),
-                 descriptors_[kTurns].release(), std::bind_front(&LinuxSandbox::set_stalled, this)}));
+    mount_ =
+        WICK_TRY(context_.mounts(client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
+                                          static_cast<uint32_t>(ready.note.value), ready.note.gid,
+                                          descriptors_[kLister].release(), descriptors_[kTurns].release()}));
     plan.set_index_file(mount_.prepare(plan));
     return {};
   }
@@ -407,8 +396,6 @@ class LinuxSandbox final : public Sandbox {
   bool held_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;
-  bool paused_ = false;   // By the run service.
-  bool stalled_ = false;  // By the mount.
   bool terminated_ = false;
   bool killed_ = false;
   bool command_exited_ = false;

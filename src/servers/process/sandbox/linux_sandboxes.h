@@ -31,7 +31,6 @@ struct FuseConnection {
   uint32_t gid;
   int lister_descriptor;  // The mount takes these two over.
   int turns_descriptor;
-  std::function<void(bool)> set_stalled;
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;
