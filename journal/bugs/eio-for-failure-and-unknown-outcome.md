@@ -4,16 +4,12 @@
 
 **Symptom.** A program cannot tell that a change certainly was not made.
 
-**Cause.** Every failure to reach the servers maps to one number.
+**Cause.** Every failure to reach the servers mapped to one number.
 
-**Open.** `ETIMEDOUT` for `timeout` and `unavailable` was tried, and undone. It mends the expected failure, but fails
-`test_a_cut_off_mount_fails_by_its_deadline_and_heals`. That test holds the mount to the manual of 0.1.0, which promises `EIO`
-for every call in an outage, so a program that tries again on `EIO` would now stop.
+**Fix.** An unknown outcome is `ETIMEDOUT`. So is any silence in a `close`, `fsync` or unlock, since a log is saved again later, and the servers may name the version of an earlier close.
 
-No narrower change helps. Most changes fail in Linux's lookup before them, which does not say what call it serves, so `mkdir`
-cannot get a number without `stat`. The fault checks accept only `EIO` from changes too. A new number for the unknown outcome
-instead would make today's programs take it for a definite failure. Taking `EIO` as "may have happened" is always safe.
+**Wrong guess.** The first attempt gave `ETIMEDOUT` to the definite failures. That changed every `stat` in an outage, and left `EIO` with two meanings, since a lost lock gives it too.
 
-**Cost.** None.
+**Cost.** A program that tries again on `EIO` must do so on `ETIMEDOUT` too.
 
-**Test.** An expected failure in `tests/system/test_mount_paths.py`.
+**Test.** The two tests of these numbers in `tests/system/test_mount_paths.py`. The outside check now holds a save, removal or rename that gave `EIO` to have had no effect.

@@ -4,9 +4,7 @@ import os
 import tempfile
 from pathlib import Path
 
-from cluster import eventually
 from mounts import MountTest
-from test_mount_claimed_names import Job
 from test_mount_sequels import SEQUELS, describe, tree
 
 

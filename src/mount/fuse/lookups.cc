@@ -144,8 +144,7 @@ bool changes_nothing(Tree& tree, const Inode& inode, const NameOptions& options)
       std::abs(tree.committer.wall_time() - ours.changed) > kSameMoment.count())
     return false;
   const auto current = find_entry(tree, *parent, ours.name);
-  return current && *current && (*current)->version == ours.version &&
-         (*current)->mode == ours.mode;
+  return current && *current && (*current)->version == ours.version && (*current)->mode == ours.mode;
 }
 
 // The draft may never be published, so the saved version gets the change too. But its writer's time is that
