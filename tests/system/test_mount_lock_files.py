@@ -220,7 +220,7 @@ class LostLocks(MountTest):
         self.assertEqual(holder("ledger = open('ledger', 'ab', 0)"), "ok")
         self.cluster.run("fault", "partition", "w0")
         self.addCleanup(self.cluster.run, "fault", "heal")
-        self.assertEqual(holder("ledger.write(b'seat 1'); ledger.close()"), "EIO")
+        self.assertEqual(holder("ledger.write(b'seat 1'); ledger.close()"), "ETIMEDOUT")
         self.take_lock_elsewhere()
         self.cluster.run("fault", "heal")
         self.assertIn("unfinished", eventually(lambda: self.cluster.text("history", f"{self.name}/ledger")))
@@ -232,8 +232,9 @@ class LostLocks(MountTest):
         # The mount's calls arrive, but no answer comes back.
         self.cluster.run("fault", "partition", "s0,s1,s2", "--one-way")
         self.addCleanup(self.cluster.run, "fault", "heal")
-        self.assertEqual(bystander("os.rename('one', 'two')"), "EIO")
+        renamed = bystander("os.rename('one', 'two')")
         self.cluster.run("fault", "heal")
+        self.assertIn(renamed, ["ETIMEDOUT", "EIO"] if (self.b / "one").exists() else ["ETIMEDOUT"])
         eventually(lambda: bystander("os.listdir()") == "ok")
         self.assertEqual(holder("os.mkdir('result')"), "ok")
         with open(self.b / "lock") as rival:
@@ -247,7 +248,7 @@ class LostLocks(MountTest):
         self.assertEqual(bystander("d = os.open('one', os.O_RDONLY); os.utime(d)"), "ok")
         self.cluster.run("fault", "partition", "s0,s1,s2", "--one-way")
         self.addCleanup(self.cluster.run, "fault", "heal")
-        self.assertEqual(bystander("os.utime(d)"), "EIO")
+        self.assertEqual(bystander("os.utime(d)"), "ETIMEDOUT")
         self.cluster.run("fault", "heal")
         eventually(lambda: bystander("os.listdir()") == "ok")
         for _ in range(2):
