@@ -20,4 +20,4 @@ back by itself, and that a recovery says whatever it may lose.
 ## What is left
 
 A skip is random, between 2^30 and 2^31. So two restores of *one* backup overlap with a chance of about one in 500 for each million objects that a group
-made in between. A skip that followed the clock would need more than the 40 bits that a number has.
+made in between. A skip that followed the clock would need more than the 40 bits that a number has, so [the checks differ instead](bugs/two-restores-share-capabilities.md).

@@ -7,6 +7,10 @@
 #include "client/claims/file_lock.h"
 #include "client/connect/admin.h"
 #include "directory/name_space.h"
+#include "protocol/growth.pb.h"
+#include "replica/skipped_numbers.h"
+#include "servers/catalogue/catalogue_keys.h"
+#include "servers/directory/keys.h"
 
 namespace wick::test {
 namespace {
@@ -56,6 +60,46 @@ TEST(AfterRecovery, GroupsThatAreAddedAgainRepeatNoCapability) {
     ASSERT_GE(group_of(*given.rbegin()), kFoundedGroups);
     restore(cluster);
     grow_and_fill();
+  });
+}
+
+// Sets a counter as if the group had made so many objects that its next number is always the same.
+void use_numbers_up(SimCluster& cluster, GroupId id, std::string_view key,
+                    const std::function<std::string(uint64_t)>& encode) {
+  const std::string leader = cluster.leader(id);
+  cluster.on(leader, [&](Client&) {
+    Group& group = cluster.server(leader)->context().replicas.group(id);
+    proto::GrowthCommand command;
+    proto::CommonKeys::Key& counter = *command.mutable_common()->add_keys();
+    counter.set_key(std::string(key));
+    counter.set_value(encode((uint64_t{1} << 34) - must(skipped_numbers(group))));
+    counter.set_ordered(true);
+    must(group.commit(MachineId::growth, command.SerializeAsString(), {}));
+  });
+}
+
+TEST(AfterRecovery, TwoRestoresThatGiveOutOneNumberShareNoCapability) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const auto restore_and_make = [&] {
+      restore(cluster);
+      use_numbers_up(cluster, kFirstNameGroup, files::kSequenceKey, big_endian<uint64_t>);
+      use_numbers_up(cluster, kFirstNameGroup, directory::key::kCounters, [](uint64_t last) {
+        stored::DirectoryCounters counters;
+        counters.set_last_sequence(last);
+        return counters.SerializeAsString();
+      });
+      const NameChange mkdir{"d", NameChange::MakeDirectory{.with_parent = true}};
+      must(names.change(names.at("/").start, {&mkdir, 1}));
+      return std::array{names.get("/d").capability, must(names.write(names.at("/f"), "x")).capability};
+    };
+    back_up(cluster);
+    const auto lost = restore_and_make();
+    const auto present = restore_and_make();
+    for (size_t index = 0; index < lost.size(); ++index) {
+      ASSERT_EQ(lost.at(index).object, present.at(index).object);
+      EXPECT_CODE(names.info(lost.at(index)), Code::bad_capability);
+      EXPECT_OK(names.info(present.at(index)));
+    }
   });
 }
 

@@ -69,17 +69,21 @@ class GoingBack : public testing::TestWithParam<uint64_t> {
     cluster.recover({"s2", "s3"});
   }
 
-  // Every file that a path leads to.
-  static void find_files(NameSpace& names, const Capability& directory, std::map<uint64_t, Entry>& files) {
+  // Every file that a path leads to, and the homes of directories whose own records were given up.
+  static void find_files(NameSpace& names, const std::string& path, std::map<uint64_t, Entry>& files,
+                         std::set<std::string>& lost_homes) {
     std::vector<Entry> entries;
-    // A directory whose own record was given up cannot be listed.
-    std::ignore = names.list({directory}, [&](const Entry& entry) {
+    const Result<void> listed = names.list(names.at(path + "/"), [&](const Entry& entry) {
       entries.push_back(entry);
       return Result<void>();
     });
+    if (!listed) {
+      EXPECT_CODE(listed, Code::not_found);
+      lost_homes.insert(path);
+    }
     for (const Entry& entry : entries) {
       if (entry.kind == EntryKind::file) files[entry.capability.object] = entry;
-      if (entry.home) find_files(names, entry.capability, files);
+      if (entry.home) find_files(names, path + "/" + entry.name, files, lost_homes);
     }
   }
 
@@ -160,15 +164,15 @@ TEST_P(GoingBack, WhateverSurvivesHasAName) {
 
         EXPECT_GT(cluster.world().total("directory_objects_sheltered_total"), 0);
         std::map<uint64_t, Entry> named;
-        find_files(names, names.at("/").start, named);
+        std::set<std::string> lost_homes;
+        find_files(names, "", named, lost_homes);
         for (const Capability& file : made)
           EXPECT_EQ(names.info(file).has_value(), named.contains(file.object));
-        // The only problems are the homes of directories that did not survive.
-        must(check_names(cluster.client(), names.at("/"), {}, [&](const NameProblem& problem) {
-          const Entry home = names.get(problem.path);
-          EXPECT_TRUE(home.home && failed_with(names.info(home.capability), Code::not_found))
-              << problem.path << ": " << problem.what;
-        }));
+        std::set<std::string> reported;
+        must(check_names(cluster.client(), names.at("/"), {},
+                         [&](const NameProblem& problem) { reported.insert(problem.path); }));
+        EXPECT_FALSE(lost_homes.empty());
+        EXPECT_EQ(reported, lost_homes);
       },
       {.servers = 4}, GetParam());
 }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "client/names/fences.h"
 #include "client/names/name_cache.h"
 #include "client/names/name_check.h"
 #include "directory/name_space.h"
@@ -35,6 +36,16 @@ class Scene {
 
   void hard_link(const std::string& from, const std::string& to) {
     must(names_.hard_link(names_.at(from), names_.get(from).serial, names_.at(to)));
+  }
+
+  void seal(const std::string& parent, const std::string& name) {
+    const NameChange change{name, NameChange::Seal{}};
+    must(names_.change(names_.get(parent).capability, {&change, 1}));
+  }
+
+  void end_for_good(const std::string& path) {
+    must(names_.unlink(names_.at(path)));
+    must(names_.forget(names_.at(path)));
   }
 
   void begin_to_lose() {
@@ -85,13 +96,14 @@ class Scene {
   int folders_ = 0;
 };
 
-void with_scene(const std::function<void(Scene&, NameSpace&)>& test, uint64_t seed = 1) {
+void with_scene(const std::function<void(Scene&, NameSpace&)>& test, uint64_t seed = 1,
+                const ServerSettings& settings = {}) {
   with_names(
       [&](SimCluster& cluster, NameSpace& names) {
         Scene scene(cluster, names);
         test(scene, names);
       },
-      {.servers = 4}, seed);
+      {.servers = 4, .settings = settings}, seed);
 }
 
 TEST(HalfLostMoves, ALoopOfDirectoriesGetsOnePath) {
@@ -149,6 +161,91 @@ TEST(HalfLostMoves, SymlinksAndLinksAreShelteredOnlyIfTheyAreLost) {
     EXPECT_EQ(sheltered.begin()->second.capability, library);
     EXPECT_EQ(sheltered.rbegin()->second.content, "/lost");
   });
+}
+
+TEST(HalfLostMoves, ASymlinkIsShelteredHoweverOldItsMoveIs) {
+  with_scene(
+      [](Scene& scene, NameSpace& names) {
+        const std::string stays = scene.folder(false);
+        const std::string back = scene.folder(true);
+        must(names.symlink(names.at(stays + "/current"), "v12"));
+        scene.hard_link(stays + "/current", stays + "/twin");
+        scene.begin_to_lose();
+        for (const char* name : {"/current", "/twin"}) scene.move(stays + name, back + name);
+        scene.end_for_good(back + "/twin");
+        names.client().session.loop().sleep_for(1min);
+        scene.recover();
+        const auto all = scene.leaves();
+        ASSERT_EQ(all.size(), 1);
+        EXPECT_EQ(all.begin()->second.content, "v12");
+      },
+      1, {.retention = 10s});
+}
+
+TEST(HalfLostMoves, ALinkThatWasForgottenStaysAway) {
+  with_scene([](Scene& scene, NameSpace& names) {
+    const std::string stays = scene.folder(false);
+    const std::string back = scene.folder(true);
+    const Capability library = names.make(back + "/library");
+    for (const std::string& path : {stays + "/early", stays + "/twice", stays + "/home", stays + "/late"})
+      must(names.link(names.at(path), library));
+    scene.move(stays + "/early", back + "/early");
+    scene.end_for_good(back + "/early");
+    scene.move(stays + "/twice", back + "/twice");
+    scene.move(back + "/twice", stays + "/twice");
+    scene.end_for_good(stays + "/twice");
+    scene.move(stays + "/home", back + "/library");
+    scene.begin_to_lose();
+    scene.move(stays + "/late", back + "/late");
+    scene.end_for_good(back + "/late");
+    scene.recover();
+    for (const auto& [path, entry] : scene.leaves()) ADD_FAILURE() << path;
+  });
+}
+
+TEST(HalfLostMoves, HardLinksInASealedFolderAreCountedToo) {
+  with_scene([](Scene& scene, NameSpace& names) {
+    const std::string stays = scene.folder(false);
+    const std::string back = scene.folder(true);
+    names.make(stays + "/kit");
+    for (const char* name : {"/a", "/b"}) must(names.write(names.at(back + name), ""));
+    scene.hard_link(back + "/a", back + "/c");
+    scene.begin_to_lose();
+    for (const char* name : {"/b", "/c"}) scene.move(back + name, stays + "/kit" + name);
+    scene.seal(stays, "kit");
+    scene.recover();
+    scene.expect_exact_counts();
+    must(names.remove_tree(names.at(stays + "/kit")));
+    must(names.forget(names.at(stays + "/kit")));
+    names.client().session.loop().sleep_for(1min);
+    scene.expect_exact_counts();
+  });
+}
+
+TEST(HalfLostMoves, AGroupThatWentBackRefusesWhatTheOthersDo) {
+  with_names(
+      [](SimCluster& cluster, NameSpace& names) {
+        Scene scene(cluster, names);
+        const std::string back = scene.folder(true);
+        scene.begin_to_lose();
+        Client job = cluster.client();
+        const auto draft = Files(job).draft();
+        must(draft->write(0, std::string(100'000, 'x')));
+        Upload erased = must(draft->upload());
+        erased.renew = nullptr;
+        const Fence fence{.processor = 9, .slot = 1, .epoch = 5};
+        must(raise_fences(job.session, cluster.keys().server_pass(), {&fence, 1}, job.deadline()));
+        cluster.loop().sleep_for(1min);
+        for (const char* server : {"s0", "s1", "s3"}) cluster.kill(server);
+        // The attempt is waiting when the group comes back.
+        job.login.fence = Fence{.processor = 9, .slot = 1, .epoch = 4};
+        Threads attempt(cluster.loop());
+        attempt.spawn([&] { EXPECT_CODE(NameSpace(job).put(back + "/frame", "late"), Code::fenced); });
+        cluster.recover({"s2", "s3"});
+        attempt.join();
+        EXPECT_FALSE(names.save(names.at(back + "/erased"), erased));
+      },
+      {.servers = 4});
 }
 
 TEST(HalfLostMoves, CountsOfHardLinksAreExactAgain) {

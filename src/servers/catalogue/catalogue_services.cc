@@ -25,12 +25,14 @@ proto::FileAtGeneration subject_of(const Call& call) {
 
 }  // namespace
 
-FileObjects::FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier)
+FileObjects::FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier,
+                         Salvage& salvage)
     : FileCatalogueService(context.keys.mint()),
       context_(context),
       group_(group),
       reclaimer_(reclaimer),
-      carrier_(carrier) {}
+      carrier_(carrier),
+      salvage_(salvage) {}
 
 Result<proto::FileRecord> FileObjects::record_of(uint64_t file) {
   return group_.query([&](View& view) {
@@ -78,6 +80,7 @@ Result<proto::Nothing> FileObjects::destroy(Call& call) {
 
 Result<proto::FileDescription> FileObjects::create(Call& call, const proto::UploadProof& proof) {
   WICK_TRY(group_.require_room());
+  WICK_TRY(salvage_.await_common_keys());
   proto::CatalogueCommand command;
   *command.mutable_create() = WICK_TRY(busy_if_silent(carrier_.admit(proof, call.message.bulk)));
   command.mutable_create()->set_provisional(proof.provisional());

@@ -15,7 +15,7 @@ namespace wick::files {
 
 class FileObjects : public proto::FileCatalogueService {
  public:
-  FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier);
+  FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier, Salvage& salvage);
 
   bool owns(uint64_t object) const override { return kind_of(object) == ObjectKind::file; }
 
@@ -37,6 +37,7 @@ class FileObjects : public proto::FileCatalogueService {
   Group& group_;
   Reclaimer& reclaimer_;
   Carrier& carrier_;
+  Salvage& salvage_;
 };
 
 class Ledger : public proto::LedgerService {

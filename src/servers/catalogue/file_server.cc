@@ -37,8 +37,8 @@ struct GroupCatalogue {
         reclaimer(context, group),
         placer(context, group, survey),
         carrier(context, group, survey),
-        objects(context, group, reclaimer, carrier),
         salvage(context, group, reclaimer),
+        objects(context, group, reclaimer, carrier, salvage),
         ledger(context, group, debts, salvage, survey),
         census(context, group, reclaimer) {
     group.add_machine(MachineId::catalogue, table, schema_of<proto::CatalogueCommand>);
@@ -59,8 +59,8 @@ struct GroupCatalogue {
   files::Reclaimer reclaimer;
   files::Placer placer;
   files::Carrier carrier;
-  files::FileObjects objects;
   files::Salvage salvage;
+  files::FileObjects objects;
   files::Ledger ledger;
   files::FileCensus census;
 };
@@ -182,10 +182,15 @@ class HostedFiles : public FileServer, private Catalogue {
     // This leader may have been cut off and deposed, so it soon lets the caller look for its successor.
     WICK_TRY(busy_if_silent(context_.session.permits().check(file_pass, ObjectKind::file_pass, kWrite,
                                                              loop_.now() + 2 * kPromise)));
+    WICK_TRY(await_fences(group));
     proto::UploadProof proof;
     if (!proof.ParseFromString(upload.proof)) return fail(Code::invalid, "the upload's proof is malformed");
     return WICK_TRY(groups_.at(group - kFirstNameGroup)->carrier.admit(proof, upload.bulk))
         .SerializeAsString();
+  }
+
+  Result<void> await_fences(GroupId group) override {
+    return groups_.at(group - kFirstNameGroup)->salvage.await_common_keys();
   }
 
   void announce(const Capability& file, std::string_view content) override {

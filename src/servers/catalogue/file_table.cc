@@ -9,6 +9,7 @@
 #include "servers/catalogue/reclaimer.h"
 #include "servers/catalogue/recount.h"
 #include "servers/catalogue/salvage.h"
+#include "servers/common/first_generation.h"
 
 namespace wick::files {
 namespace {
@@ -229,6 +230,8 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
   proto::FileRecord record;
   record.set_size(proof.size());
   record.set_base(proof.base());
+  // The run service mints a log's capability anew after a rekey, and gives it out only through the job's.
+  if (!proof.provisional()) record.set_generation(first_generation(transaction));
   if (proof.size() > 0) {
     Content content{.blob = WICK_TRY(fixed_field<BlobId>(proof.blob())),
                     .root = WICK_TRY(fixed_field<Hash>(proof.root())),
@@ -245,7 +248,7 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
   if (reference) attach(transaction, file, record, *reference);
   list_places(transaction, file, record, true);
   write_record(transaction, file, record);
-  return File{keys_.make(file, 0), record.size(), record.content()};
+  return File{keys_.make(file, record.generation()), record.size(), record.content()};
 }
 
 Result<File> FileTable::add_reference(Transaction& transaction, const Capability& file,

@@ -69,11 +69,14 @@ void note_numbers_given_up(Transaction& transaction) {
 }
 
 void Salvage::run() {
+  const Finally deposed([&] { has_common_keys_ = false; });
   for (Duration pause = kFirstPause;;) {
     wanted_ = false;
     if (salvage()) {
       pause = kFirstPause;
       woken_.wait_for([&] { return wanted_; });
+    } else if (!has_common_keys_) {
+      context_.loop().sleep_for(kFirstPause);
     } else {
       context_.loop().sleep_for(std::exchange(pause, std::min(2 * pause, kLongestPause)));
     }
@@ -87,6 +90,13 @@ Result<void> Salvage::hear_of_loss(uint64_t skipped) {
   return {};
 }
 
+Result<void> Salvage::await_common_keys() {
+  if (has_common_keys_ ||
+      got_common_keys_.wait_for([&] { return has_common_keys_; }, context_.loop().now() + kFirstPause))
+    return {};
+  return fail(Code::busy, "the group is catching up with the others, after a recovery");
+}
+
 Result<void> Salvage::salvage() {
   proto::Salvaged done;
   uint64_t own = 0;
@@ -97,6 +107,10 @@ Result<void> Salvage::salvage() {
     doubted = read_doubt(view).skipped();
     return {};
   }));
+  if (!has_common_keys_ && done.own() != own && done.searching() != own)
+    WICK_TRY(relearn_common_keys(context_, group_.id()));
+  has_common_keys_ = true;
+  got_common_keys_.notify_all();
   if (done.own() == own && done.total() == doubted) return {};
   // The names have been mended, and only some copies are still to be found.
   if (done.searching() == own && done.total() == doubted) {

@@ -33,6 +33,9 @@ class Salvage {
   [[noreturn]] void run();
   // Another group has gone back, and this is now the total of all their skips.
   Result<void> hear_of_loss(uint64_t skipped);
+  // A group that has gone back has lost fences and horizons, so it may judge no attempt and no receipt until
+  // it has them from the others. This waits a little for that, and then gives `busy`.
+  Result<void> await_common_keys();
 
  private:
   struct Survey {
@@ -57,6 +60,8 @@ class Salvage {
   MendingCalls calls_{context_};
   bool wanted_ = false;
   Signal woken_;
+  bool has_common_keys_ = false;
+  Signal got_common_keys_{context_.loop()};
 };
 
 }  // namespace wick::files

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <unordered_map>
+#include <unordered_set>
 
 #include "servers/catalogue/mending_calls.h"
 
@@ -25,7 +25,7 @@ struct Survey {
   std::vector<std::pair<Inode, uint64_t>> sets;  // One for each live name.
   // The names of the inodes that the round before found to be divided. All names would take too much memory.
   std::map<Inode, std::vector<CountedName>> divided;
-  std::unordered_map<uint64_t, int64_t> seen_until;  // By serial.
+  std::unordered_set<uint64_t> sighted;
   std::vector<proto::HandedOver> handovers;
 
   void take(const proto::Mentions& page) {
@@ -36,10 +36,7 @@ struct Survey {
       sets.emplace_back(inode, each.set());
       if (divided.contains(inode)) divided[inode].push_back(each);
     }
-    for (const proto::Sighting& each : page.sightings()) {
-      int64_t& until = seen_until[each.serial()];
-      until = std::max(until, each.until());
-    }
+    sighted.insert(page.sightings().begin(), page.sightings().end());
     handovers.insert(handovers.end(), page.handovers().begin(), page.handovers().end());
   }
 
@@ -59,9 +56,8 @@ Result<void> shelter_handovers(const MendingCalls& calls, Survey& survey) {
   // The latest copy has the latest attributes.
   std::ranges::sort(survey.handovers, std::greater(), &proto::HandedOver::made);
   for (const proto::HandedOver& each : survey.handovers) {
-    // History from before the entry was made does not show that it has arrived.
-    if (std::exchange(survey.seen_until[each.serial()], INT64_MAX) <= each.made())
-      WICK_TRY(calls.mend(each.group(), &MendingStub::shelter_handover, each, each.serial()));
+    if (survey.sighted.insert(each.id()).second)
+      WICK_TRY(calls.mend(each.group(), &MendingStub::shelter_handover, each, each.id()));
   }
   return {};
 }

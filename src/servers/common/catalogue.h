@@ -33,6 +33,9 @@ class Catalogue {
   // what the directory's command must carry to `create`. May block.
   virtual Result<std::string> admit(GroupId group, const Capability& file_pass, const Upload& upload) = 0;
 
+  // On the leader, before a command that has a fence. `busy` while the group may lack some after a recovery.
+  virtual Result<void> await_fences(GroupId group) = 0;
+
   // After the commit, for a file that may well be read next. Never blocks.
   virtual void announce(const Capability& file, std::string_view content) = 0;
 

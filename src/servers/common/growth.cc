@@ -1,6 +1,8 @@
 #include "servers/common/growth.h"
 
 #include <deque>
+#include <map>
+#include <ranges>
 
 #include "client/locate/name_groups.h"
 #include "protocol/growth.schema.h"
@@ -11,9 +13,13 @@ namespace {
 
 constexpr std::string_view kCountKey = "#";
 constexpr int kKeysInAPage = 1024;
-constexpr Duration kCountPatience = 2s;
+constexpr Duration kPatience = 2s;
 
 uint64_t count_in(View& view) { return std::max<uint64_t>(number_at(view, kCountKey), kFoundedGroups); }
+
+bool replaces(const proto::CommonKeys::Key& copy, const std::string& present) {
+  return copy.ordered() && present < copy.value();
+}
 
 class GroupGrowth final : public proto::GrowthService, public StateMachine {
  public:
@@ -82,7 +88,7 @@ class GroupGrowth final : public proto::GrowthService, public StateMachine {
       transaction.put(kCountKey, big_endian<uint64_t>(command.groups()));
     for (const proto::CommonKeys::Key& copy : command.common().keys()) {
       const std::optional<std::string> present = transaction.get(copy.key());
-      if (!present || (copy.ordered() && *present < copy.value())) transaction.put(copy.key(), copy.value());
+      if (!present || replaces(copy, *present)) transaction.put(copy.key(), copy.value());
     }
     return std::string();
   }
@@ -108,11 +114,40 @@ std::unique_ptr<Hosted> host_growth(ServerContext& context, std::vector<CommonKe
   return server;
 }
 
+Result<void> relearn_common_keys(const ServerContext& context, GroupId group) {
+  const proto::GrowthStub growth(context.kernel());
+  const Capability& pass = context.keys.server_pass();
+  const auto to = [&](GroupId each) { return context.to_group(each, context.loop().now() + kPatience); };
+  std::map<std::string, std::string> known;
+  std::map<std::string, proto::CommonKeys::Key> lacking;
+  const auto read = [&](GroupId from) -> Result<void> {
+    proto::CommonKeysRequest request;
+    do {
+      const proto::CommonKeys page = WICK_TRY(growth.read_common(pass, request, to(from)));
+      for (const proto::CommonKeys::Key& copy : page.keys()) {
+        const auto [present, is_new] = known.try_emplace(copy.key());
+        if (!is_new && !replaces(copy, present->second)) continue;
+        present->second = copy.value();
+        if (from != group) lacking[copy.key()] = copy;
+      }
+      request.set_from(page.next());
+    } while (!request.from().empty());
+    return {};
+  };
+  WICK_TRY(read(group));
+  WICK_TRY(for_each_name_group(context, read));
+  proto::CommonKeys page;
+  for (size_t left = lacking.size(); const proto::CommonKeys::Key& copy : lacking | std::views::values) {
+    *page.add_keys() = copy;
+    if (--left % kKeysInAPage == 0) WICK_TRY(growth.merge_common(pass, std::exchange(page, {}), to(group)));
+  }
+  return {};
+}
+
 Result<void> for_each_name_group(const ServerContext& context,
                                  const std::function<Result<void>(GroupId)>& visit) {
   return for_each_name_group(
-      context.session, context.keys.server_pass(), [&] { return context.loop().now() + kCountPatience; },
-      visit);
+      context.session, context.keys.server_pass(), [&] { return context.loop().now() + kPatience; }, visit);
 }
 
 }  // namespace wick

@@ -21,6 +21,9 @@ struct CommonKeys {
 // `common` is in the order of its prefixes.
 std::unique_ptr<Hosted> host_growth(ServerContext& context, std::vector<CommonKeys> common);
 
+// Gives the group whatever common keys any other has, for when it may have gone back in time.
+Result<void> relearn_common_keys(const ServerContext& context, GroupId group);
+
 // As the function of this name for any session. Silence comes back as it does from any other call.
 Result<void> for_each_name_group(const ServerContext& context,
                                  const std::function<Result<void>(GroupId)>& visit);

@@ -195,8 +195,11 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
     if (reply.ticket() == 0) return held_up();
     plan.ended_links.MergeFrom(reply.ended_links());
     transaction.set_tickets(static_cast<int>(part), reply.ticket());
-    if (step.has_create())
-      plan.steps[parts[part] + 1].mutable_put()->mutable_entry()->set_object(reply.object());
+    if (step.has_create()) {
+      stored::Entry& home = *plan.steps[parts[part] + 1].mutable_put()->mutable_entry();
+      home.set_object(reply.object());
+      home.set_generation(reply.generation());
+    }
     return {};
   };
   size_t left = parts.size();

@@ -47,10 +47,10 @@ Result<stored::Directory> open_history(View& view, const Call& call, std::string
   return directory;
 }
 
-void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, Rights rights,
+void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_t generation, Rights rights,
                 google::protobuf::RepeatedPtrField<std::string>& spares) {
   for (uint64_t object = first; object < first + count; ++object)
-    spares.Add(keys.make(object, 0, rights).wire());
+    spares.Add(keys.make(object, generation, rights).wire());
 }
 
 bool is_worth_granting(NameGroup& names, uint64_t directory, uint64_t entries,
@@ -287,11 +287,12 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
 
 Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeRequest& request) {
   proto::Changed changed = WICK_TRY(plan_and_commit<proto::Changed>(call, request, &Planner::change));
-  if (const stored::Claim* guess =
-          request.edits().empty() ? nullptr : names_.claims().find(request.edits(0).claim().id());
-      guess != nullptr && guess->is_guess() && guess->object() == call.object()) {
-    add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, guess->first_spare()),
-               guess->spares(), call.capability.rights, *changed.mutable_spares());
+  const stored::Claim* claim =
+      request.edits().empty() ? nullptr : names_.claims().find(request.edits(0).claim().id());
+  const uint64_t spare_generation = claim == nullptr ? 0 : claim->spare_generation();
+  if (claim != nullptr && claim->is_guess() && claim->object() == call.object()) {
+    add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
+               claim->spares(), spare_generation, call.capability.rights, *changed.mutable_spares());
   }
   if (request.origin().has_fence())
     names_.fresh_outputs().note(call.object(), request, call.message.bulk, request.origin().claimant());
@@ -303,7 +304,7 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
     // A new directory's spare numbers follow its own.
     const uint64_t made = WICK_TRY(Capability::from_wire(changed.entries(0).capability())).object;
     add_spares(names_.keys(), made + 1, std::min(request.edits(0).claim().spares(), kMostSpares),
-               call.capability.rights, *changed.mutable_spares());
+               spare_generation, call.capability.rights, *changed.mutable_spares());
   }
   if (!request.edits().empty()) add_afterwards(names_, call, request.origin(), request.edits(0), changed);
   return changed;
@@ -363,7 +364,7 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
                                            [&](const auto* other) { return other->claimant() != claimant; }));
     reply.set_modified(directory.modified());
     add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
-               claim->spares(), call.capability.rights, *reply.mutable_spares());
+               claim->spares(), claim->spare_generation(), call.capability.rights, *reply.mutable_spares());
     return reply;
   };
   // Its holders stay on record. The claimant may discard the grant, and its mount has kept the names in

@@ -59,9 +59,7 @@ inline std::string history(uint64_t object, std::string_view name, uint64_t vers
   return within(kHistory, object, name) + '\0' + big_endian(version);
 }
 
-inline std::string handover(uint64_t object, std::string_view name, uint64_t version) {
-  return history(object, name, version).replace(0, kHistory.size(), kHandovers);
-}
+inline std::string handover(uint64_t id) { return std::string(kHandovers) + big_endian(id); }
 
 // What all the name's versions begin with; with no name, all the directory's.
 inline std::string history_of(uint64_t object, std::string_view name) {

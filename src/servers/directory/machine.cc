@@ -173,6 +173,7 @@ Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCo
   proto::PrepareReply reply;
   reply.set_ticket(part->ticket());
   reply.set_object(part->step().object());
+  reply.set_generation(part->step().create().generation());
   *reply.mutable_ended_links() = part->ended_links();
   return reply.SerializeAsString();
 }

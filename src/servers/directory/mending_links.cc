@@ -18,6 +18,12 @@ stored::Link link_of(const proto::CountedName& name) {
   return link;
 }
 
+stored::Step recounting_of(const proto::CountedName& name, const stored::Entry& entry) {
+  stored::Step step = renewal_of(name.directory(), name.name(), entry);
+  step.mutable_put()->set_recounts(true);
+  return step;
+}
+
 // Release 0.1.0 kept counts without sets, and could give two files one serial. Those are left for
 // renumbering.
 bool is_uncounted_name_of(const stored::Entry& entry, const stored::Entry& other) {
@@ -99,14 +105,9 @@ Result<proto::Nothing> MendingService::count_again(Call& call, const proto::Coun
     if (!entry.has_link() || entry.link().member() != name.member()) return proto::Nothing();
     Plan plan;
     stored::Step joining;
-    if (found.directory().sealed()) {
-      joining.set_object(link_sets_object(group_of_link_set(entry.link().set())));
-      *joining.mutable_join()->add_links() = link_of(name);
-    } else {
-      // The machine ends the old member, wherever the set has it.
-      plan.steps.push_back(renewal_of(name.directory(), name.name(), entry));
-      plan_joining(plan.steps.back(), new_link(names_, entry.link()), joining);
-    }
+    // The machine ends the old member, wherever the set has it.
+    plan.steps.push_back(recounting_of(name, entry));
+    plan_joining(plan.steps.back(), new_link(names_, entry.link()), joining);
     plan.steps.push_back(std::move(joining));
     return carry_out(std::move(plan), call);
   });
@@ -137,11 +138,9 @@ Result<proto::Nothing> MendingService::count_together(Call& call, const proto::T
     const stored::Link link = other.has_link() ? other.link() : new_link(names_, {});
     Plan plan;
     stored::Step joining;
-    if (!other.has_link() || !found.directory().sealed()) {
-      plan.steps.push_back(renewal_of(first.directory(), first.name(), other));
-      plan_joining(plan.steps.back(), link, joining);
-    }
-    plan.steps.push_back(renewal_of(second.directory(), second.name(), entry));
+    plan.steps.push_back(recounting_of(first, other));
+    plan_joining(plan.steps.back(), link, joining);
+    plan.steps.push_back(recounting_of(second, entry));
     plan_joining(plan.steps.back(), new_link(names_, link), joining);
     plan.steps.push_back(std::move(joining));
     return carry_out(std::move(plan), call);

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "servers/common/first_generation.h"
 #include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/mentions.h"
@@ -17,7 +18,7 @@ constexpr std::string_view kShelterName = "lost+found";
 
 std::string name_in_shelter(const stored::Entry& entry) {
   const std::string name = fmt::format("{}-{:016x}", kind_name(kind_of(entry)),
-                                       is_only_an_entry(entry) ? entry.serial() : entry.object());
+                                       is_only_an_entry(entry) ? handover_of(entry) : entry.object());
   return entry.reference() == 0 ? name : fmt::format("{}-{:x}", name, entry.reference());
 }
 
@@ -67,9 +68,8 @@ Result<proto::Nothing> MendingService::carry_out(Plan plan, Call& call) {
 }
 
 Result<proto::Nothing> MendingService::shelter_handover(Call& call, const proto::HandedOver& handover) {
-  if (!handover.key().starts_with(key::kHandovers)) return fail(Code::invalid, "that is not a handover");
   stored::Entry entry = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Entry> {
-    return get_record<stored::PastEntry>(view, handover.key()).value_or(stored::PastEntry()).entry();
+    return get_record<stored::Entry>(view, key::handover(handover.id())).value_or(stored::Entry());
   }));
   if (entry.version() == 0) return proto::Nothing();
   entry.clear_link();
@@ -190,12 +190,13 @@ Result<bool> MendingService::has_home(uint64_t directory, uint64_t parent) {
   return held_up();
 }
 
-// The entry has the first generation, so it is dead if the object was ever revoked. Nothing shows whether
-// those who can read the shelter were meant to keep their access.
+// The entry is dead if the object was ever revoked. Nothing shows whether those who can read the shelter were
+// meant to keep their access.
 Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry, Plan plan) {
   const uint64_t shelter = WICK_TRY(find_shelter());
   const std::string name = name_in_shelter(entry);
-  entry.clear_generation();
+  const uint64_t present = entry.object() == 0 ? 0 : WICK_TRY(names_.inspect(entry.object())).generation();
+  entry.set_generation(is_first_generation(present) ? present : 0);
   if (entry.serial() == 0) entry.set_serial(names_.loop().random_below(INT64_MAX) + 1);
   stored::Step& step = plan.add(shelter);
   step.set_name(name);

@@ -8,7 +8,6 @@ namespace wick::directory {
 namespace {
 
 constexpr size_t kPageSize = 512;
-constexpr int64_t kStillThere = INT64_MAX;
 static_assert(key::kParts < key::kDirectories && key::kDirectories < key::kEntries &&
               key::kEntries < key::kHandovers && key::kHandovers < key::kHistory);
 
@@ -25,14 +24,8 @@ struct Page {
     home.set_name(std::string(name));
   }
 
-  void add_sighting(uint64_t serial, int64_t until) {
-    proto::Sighting& sighting = *mentions.add_sightings();
-    sighting.set_serial(serial);
-    sighting.set_until(until);
-  }
-
-  void add_entry(const stored::Entry& entry, int64_t until = kStillThere) {
-    if (wanted == kFirstNameGroup && is_only_an_entry(entry)) add_sighting(entry.serial(), until);
+  void add_entry(const stored::Entry& entry) {
+    if (wanted == kFirstNameGroup && is_only_an_entry(entry)) mentions.add_sightings(handover_of(entry));
     if (kind_of(entry) != EntryKind::file || group_of(entry.object()) != wanted) return;
     proto::NamedFile& file = *mentions.add_files();
     file.set_file(entry.object());
@@ -69,12 +62,11 @@ struct Page {
     if (is_wanted) *mentions.add_names() = counted(key, name, entry);
   }
 
-  void add_handover(std::string_view key, const stored::Entry& entry) {
+  void add_handover(const stored::Entry& copy) {
     proto::HandedOver& handover = *mentions.add_handovers();
     handover.set_group(own);
-    handover.set_key(std::string(key));
-    handover.set_serial(entry.serial());
-    handover.set_made(entry.changed());
+    handover.set_id(copy.handover());
+    handover.set_made(copy.changed());
   }
 
   void add(std::string_view key, std::string_view value) {
@@ -86,10 +78,10 @@ struct Page {
     } else if (key.starts_with(key::kEntries)) {
       add_live(key, parse_record<stored::Entry>(value));
     } else if (key.starts_with(key::kHandovers) && wanted == kFirstNameGroup) {
-      add_handover(key, parse_record<stored::PastEntry>(value).entry());
+      add_handover(parse_record<stored::Entry>(value));
     } else if (key.starts_with(key::kHistory)) {
       const auto past = parse_record<stored::PastEntry>(value);
-      add_entry(past.entry(), past.wall_time());
+      add_entry(past.entry());
       // A name that may be put back stays counted until that is settled.
       if (past.kept()) add_if_linked(key, key::name_in_history(key), past.entry());
     } else if (key.starts_with(key::kLinkSets) && key.size() > key::link_set(0).size()) {
@@ -132,7 +124,7 @@ Result<proto::Mentions> list_mentions(NameGroup& names, View& view, const proto:
   if (next.empty()) {
     found->second.ended = true;
     for (const auto& [file, entry] : found->second.renamed) page.add_entry(entry);
-    for (const uint64_t serial : found->second.renamed_serials) page.add_sighting(serial, kStillThere);
+    for (const uint64_t id : found->second.renamed_links) page.mentions.add_sightings(id);
   }
   return std::move(page.mentions);
 }

@@ -3,6 +3,7 @@
 #include "servers/directory/ancestry.h"
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/floors.h"
+#include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
@@ -63,6 +64,11 @@ Result<stored::DirectoryCounters> PeerService::read_counters(Call& /*call*/,
 
 Result<proto::Directories> PeerService::read_parents(Call& /*call*/, const proto::Directories& request) {
   return directory::read_parents(names_, request);
+}
+
+Result<proto::Nothing> PeerService::erase_handovers(Call& /*call*/, const proto::Handovers& handovers) {
+  WICK_TRY(directory::erase_handovers(names_, handovers));
+  return proto::Nothing();
 }
 
 Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::RemovedDirectory& request) {

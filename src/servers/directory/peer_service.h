@@ -20,6 +20,7 @@ class PeerService : public proto::DirectoryPeersService {
   Result<proto::Nothing> fence_locks(Call& call, const proto::ClaimIds& locks) override;
   Result<stored::DirectoryCounters> read_counters(Call& call, const proto::Nothing& request) override;
   Result<proto::Directories> read_parents(Call& call, const proto::Directories& request) override;
+  Result<proto::Nothing> erase_handovers(Call& call, const proto::Handovers& handovers) override;
   Result<proto::Nothing> forget_removed(Call& call, const proto::RemovedDirectory& request) override;
 
   NameGroup& names_;

@@ -41,6 +41,7 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   Step::Put& second = add_put_of_stored(edit, kind_of(source));
   *second.mutable_entry() = source;
   second.mutable_entry()->clear_interim();
+  second.mutable_entry()->clear_handover();
   if (from.object != call_.object()) restrict_entry(*second.mutable_entry(), from.rights);
   if (kind_of(source) == EntryKind::file) claim_file();
   WICK_TRY(claim_remote_files());

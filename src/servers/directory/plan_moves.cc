@@ -1,6 +1,8 @@
 // Plans for the calls that name a second directory or object: rename, taking a moved directory back, and
 // revoking through an entry.
+#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
+#include "servers/directory/handovers.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 
@@ -120,11 +122,18 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   // The entry that stays in history keeps its reference, so the one that moves needs another.
   if (narrows && kind_of(entry) == EntryKind::file) claim_file();
   WICK_TRY(claim_remote_files());
-  Step::Remove& remove =
-      *add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version())
-           .mutable_remove();
-  remove.set_moves(!narrows);
-  remove.set_narrows(narrows);
+  const size_t arriving = plan_.steps.size() - 1;
+  Step& leaving =
+      add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version());
+  leaving.mutable_remove()->set_moves(!narrows && !onto_own_home);
+  leaving.mutable_remove()->set_narrows(narrows);
+  leaving.mutable_remove()->set_renamed(onto_own_home);
+  stored::Entry& moved = *plan_.steps[arriving].mutable_put()->mutable_entry();
+  if (!leaving.remove().moves() || !is_open(Gate::handovers, names_.group().version())) {
+    moved.clear_handover();
+  } else if (group_of(from.object) != names_.id() && is_only_an_entry(moved)) {
+    moved.set_handover(handover_of(moved));
+  }
 
   if (entry.home() && from.object != call_.object() &&
       WICK_TRY(names_.inspect(entry.object(), {}, claimant_)).exists()) {

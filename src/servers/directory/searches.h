@@ -23,7 +23,7 @@ struct MendingSearch {
   uint64_t id = 0;
   proto::GivenUpFiles files;
   std::map<std::pair<uint64_t, uint64_t>, stored::Entry> renamed = {};  // By file and generation.
-  std::set<uint64_t> renamed_serials = {};                              // Of symlinks and links.
+  std::set<uint64_t> renamed_links = {};                                // By `handover_of`.
   bool ended = false;
 };
 
@@ -37,7 +37,7 @@ struct Searches {
       search->second.renamed.emplace(entry.object(), entry.reference());
     if (const auto first = for_mending.find(kFirstNameGroup);
         first != for_mending.end() && !first->second.ended && is_only_an_entry(entry))
-      first->second.renamed_serials.insert(entry.serial());
+      first->second.renamed_links.insert(handover_of(entry));
     const auto mending = for_mending.find(group_of(entry.object()));
     const auto has_it = [&](const proto::NumberRange& range) {
       return range.after() < sequence_of(entry.object()) && sequence_of(entry.object()) <= range.through();

@@ -140,7 +140,8 @@ Result<void> Steps::check_put(const Step& step, const Subject& subject) {
 }
 
 Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
-  if (subject.directory.sealed()) return fail(Code::denied, "the directory is sealed, so it never changes");
+  if (subject.directory.sealed() && !step.put().recounts())
+    return fail(Code::denied, "the directory is sealed, so it never changes");
   if (occupies(step)) return {};
   if (is_held(subject.directory, step.name())) return held_up();
   transaction_.observe({step.object(), step.name()});

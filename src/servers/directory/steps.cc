@@ -7,6 +7,7 @@
 #include "protocol/claim_limits.h"
 #include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/first_generation.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/claims/intents.h"
@@ -162,6 +163,7 @@ Result<void> Steps::hold(Step& step) {
   if (step.has_create()) {
     WICK_TRY(create(step));
     step.set_object(created_);
+    step.mutable_create()->set_generation(created_generation_);
   }
   Subject subject = load(step);
   if (!step.has_create()) {
@@ -263,10 +265,14 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
 
 Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subject) {
   stored::Entry entry = put.set_attributes() ? *subject.entry : put.entry();
-  if (entry.home() && entry.object() == 0) entry.set_object(created_);
+  if (entry.home() && entry.object() == 0) {
+    entry.set_object(created_);
+    entry.set_generation(created_generation_);
+  }
   if (put.has_pending()) {
     const stored::Entry& saved = names_.claims().find(put.pending())->pending().put().entry();
     entry.set_object(saved.object());
+    entry.set_generation(saved.generation());
     entry.set_size(saved.size());
     entry.set_content(saved.content());
     names_.claims().erase(transaction_, put.pending());
@@ -278,6 +284,7 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
                              : catalogue.add_reference(transaction_, capability_of(names_.keys(), entry),
                                                        reference_of(entry)));
     entry.set_object(file.capability.object);
+    if (put.has_admitted()) entry.set_generation(first_generation(transaction_));
     entry.set_size(file.size);
     entry.set_content(std::move(file.content));
   }
@@ -397,7 +404,10 @@ Result<void> Steps::take_claim(const Step& step, uint64_t directory) {
   stored::Claim claim = step.claim();
   claim.set_object(directory);
   claim.set_name(std::string(name_of_claim(step, claim.kind())));
-  if (claim.spares() > 0 && claim.first_spare() == 0) claim.set_first_spare(take_sequences(claim.spares()));
+  if (claim.spares() > 0 && claim.first_spare() == 0) {
+    claim.set_first_spare(take_sequences(claim.spares()));
+    claim.set_spare_generation(first_generation(transaction_));
+  }
   renew_intent(names_.claims(), claim);
   return names_.claims().put(transaction_, std::move(claim));
 }
@@ -509,17 +519,20 @@ Result<void> Steps::create(const Step& step) {
   if (step.spare_of() != 0) WICK_TRY(use_spare(step));
   created_ = step.spare_of() != 0 ? step.object()
                                   : object_number(names_.id(), ObjectKind::directory, take_sequences(1));
+  const stored::Claim* source = names_.claims().find(step.spare_of());
+  created_generation_ = source != nullptr ? source->spare_generation() : first_generation(transaction_);
   stored::Directory directory = step.create();
+  directory.set_generation(created_generation_);
   if (directory.modified() == 0) directory.set_modified(transaction_.wall_time());
   transaction_.put(key::directory(created_), directory.SerializeAsString());
   if (!step.has_claim()) return {};
-  const stored::Claim* source = names_.claims().find(step.spare_of());
   if (source == nullptr || !source->is_guess()) return take_claim(step, created_);
   // A claim on a name soon ends, so it hands its other numbers on.
   stored::Claim emptied = *source;
   Step inheriting = step;
   inheriting.mutable_claim()->set_first_spare(emptied.first_spare());
   inheriting.mutable_claim()->set_spares(emptied.spares());
+  inheriting.mutable_claim()->set_spare_generation(emptied.spare_generation());
   emptied.clear_spares();
   WICK_TRY(names_.claims().put(transaction_, std::move(emptied)));
   return take_claim(inheriting, created_);

@@ -84,6 +84,7 @@ class Steps {
   uint32_t format_;
   Versions versions_;
   uint64_t created_ = 0;
+  uint64_t created_generation_ = 0;
   std::optional<stored::Entry> last_named_;  // If the last put has named a pending version.
   stored::Links ended_links_;
   proto::Changed reply_;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/gates.h"
 #include "servers/common/shared_settings.h"
 #include "servers/directory/appends.h"
+#include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
@@ -33,7 +35,7 @@ void expire_reservation(Transaction& transaction, uint64_t object, std::string_v
 }
 
 // Only a sealed directory is removed with entries in it. They become forgotten history.
-void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory& directory,
+void dismantle_page(NameGroup& names, Transaction& transaction, uint64_t object, stored::Directory& directory,
                     uint32_t format) {
   std::vector<std::pair<std::string, stored::Entry>> page;
   std::ignore =
@@ -44,6 +46,8 @@ void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory
   for (const auto& [name, entry] : page) {
     transaction.erase(key::entry(object, name));
     record_history(transaction, format, object, name, entry, Ending::forgotten);
+    if (entry.has_link() && is_open(Gate::link_mending, transaction.version()))
+      names.link_changes().push_back(entry.link());
     auto child = entry.home() ? find_directory(transaction, entry.object()) : std::nullopt;
     if (!child) continue;
     retire_directory(transaction, format, entry.object(), *child, Ending::forgotten);
@@ -64,7 +68,7 @@ bool expire_directory(NameGroup& names, Transaction& transaction, uint64_t objec
   if (!directory || !directory->removed() || directory->version() != version) return true;
   if (!directory->held().empty()) return false;
   if (directory->entries() > 0) {
-    dismantle_page(transaction, object, *directory, format);
+    dismantle_page(names, transaction, object, *directory, format);
     names.want_sweep();
   }
   if (directory->entries() > 0) return false;
@@ -130,10 +134,17 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
   // A reference that is still owed cannot be dropped. The entry may have been linked in any group.
   const auto was_linked = [](const auto& record) { return record.second.entry().reference() != 0; };
   const bool collected = std::ranges::none_of(records, was_linked) || names.catalogue().collect_references();
+  proto::Handovers handovers;
+  for (const auto& [key, past] : records) {
+    if (past.entry().handover() != 0) handovers.add_ids(past.entry().handover());
+  }
+  const bool has_copies = !end_handovers(names, handovers);
   stored::DirectoryCommand command;
   WICK_TRY(parallel_for(names.loop(), records.size(), kDropsAtOnce, [&](size_t index) {
     const auto& [key, past] = records[index];
-    if ((collected || !was_linked(records[index])) && let_go(names, key, past)) {
+    const bool must_wait =
+        (!collected && was_linked(records[index])) || (has_copies && past.entry().handover() != 0);
+    if (!must_wait && let_go(names, key, past)) {
       command.mutable_expire()->add_keys(key);
     } else {
       left_some = true;
@@ -150,7 +161,7 @@ bool has_expired(const stored::PastEntry& past, Duration retention, Duration tim
 }
 
 // The roster is asked for the other servers' retention only once something has outlasted this one's.
-Result<void> sweep_history(NameGroup& names, std::string_view table, bool& left_some) {
+Result<void> sweep_history(NameGroup& names, bool& left_some) {
   Duration read_at{};
   const Chooser old = [&](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
     read_at = time;
@@ -159,7 +170,7 @@ Result<void> sweep_history(NameGroup& names, std::string_view table, bool& left_
     return std::nullopt;
   };
   std::optional<Duration> longest;
-  return each_page(names, table, old, [&](Records records) {
+  return each_page(names, key::kHistory, old, [&](Records records) {
     const auto is_forgotten = [](const auto& record) { return record.second.forgotten(); };
     if (!longest && !std::ranges::all_of(records, is_forgotten)) {
       const Result<ServerSettings> settings = committed_settings(names.context());
@@ -184,14 +195,14 @@ bool sweep_once(NameGroup& names) {
   };
   bool left_some = !put_moved_files_back(names);
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
-  return each_page(names, key::kReservations, lapsed, end) &&
-         sweep_history(names, key::kHandovers, left_some) && sweep_history(names, key::kHistory, left_some) &&
+  return each_page(names, key::kReservations, lapsed, end) && sweep_history(names, left_some) &&
          each_page(names, key::kLastSaves, old_save, end) && !left_some;
 }
 
 }  // namespace
 
 void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format) {
+  if (key.starts_with(key::kHandovers)) return transaction.erase(key);
   const uint64_t object = key::directory_in(key, names.id());
   if (key.starts_with(key::kReservations)) return expire_reservation(transaction, object, key);
   if (key.starts_with(key::kLastSaves)) {

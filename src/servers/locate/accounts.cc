@@ -6,6 +6,7 @@
 #include "platform/encoding.h"
 #include "protocol/job_pass.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/first_generation.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -47,9 +48,11 @@ int slot_of(ObjectKind kind) { return *slot_of(std::to_underlying(kind)); }
 bool has_had_a_pass_revoked(const AccountRecord& record) {
   using enum ObjectKind;
   const auto stored = [&](ObjectKind kind) { return record.passes(slot_of(kind)); };
-  if (stored(pool_pass) > 1 || stored(admin_pass) > 1) return true;
+  const auto is_first = [&](ObjectKind kind) { return is_first_generation(stored(kind) - 1); };
+  const auto is_later = [&](ObjectKind kind) { return stored(kind) != 0 && !is_first(kind); };
+  if (is_later(pool_pass) || is_later(admin_pass)) return true;
   if (stored(file_pass) == 0 && stored(run_pass) == 0) return stored(pool_pass) == 0 && stored(ticket) == 0;
-  return stored(file_pass) != 1 || stored(run_pass) != 1;
+  return !is_first(file_pass) || !is_first(run_pass);
 }
 
 proto::Account describe(uint64_t number, const AccountRecord& record) {
@@ -161,13 +164,14 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   if (request.has_root()) *record.mutable_root() = request.root();
   *record.mutable_networks() = request.networks();
   proto::Account account = describe(number, record);
+  const uint64_t generation = first_generation(transaction);
   for (const uint32_t kind : request.kinds()) {
     const auto slot = slot_of(kind);
     if (!slot) return fail(Code::invalid, "there is no such kind of pass");
-    record.set_passes(*slot, 1);
+    record.set_passes(*slot, generation + 1);
     account.add_kinds(kind);
     account.add_passes(
-        keys.make(object_number(kLocateGroup, static_cast<ObjectKind>(kind), number), 0).wire());
+        keys.make(object_number(kLocateGroup, static_cast<ObjectKind>(kind), number), generation).wire());
   }
   WICK_TRY(take_root(transaction, number, record.root()));
   if (number > last + 1) transaction.put(gap_key(last), big_endian(number - 1));

@@ -11,6 +11,7 @@
 #include "protocol/process_objects.h"
 #include "protocol/retry.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/first_generation.h"
 #include "servers/run/endings.h"
 #include "servers/run/keys.h"
 #include "servers/run/preemption.h"
@@ -368,7 +369,7 @@ void Attempts::launch(Placement& attempt) {
       retry({loop_, kPauseAfterFailure}, [&] { return describe(attempt); }, any_error);
   attempt.stage = std::max(attempt.stage, Stage::ordered);
   // The journal is flushed first, because a revocation that is only in memory may yet be lost.
-  if (launch->generation() != 0 && !journal_.flush()) return;
+  if (!is_first_generation(launch->generation()) && !journal_.flush()) return;
   const auto start = [&](const Capability& server, const Via& via) {
     return proto::ProcessStub(context_.kernel()).start(server, *launch, via);
   };

@@ -7,6 +7,7 @@
 #include "client/jobs/frame_tokens.h"
 #include "protocol/descriptor.h"
 #include "protocol/job_pass.h"
+#include "servers/common/first_generation.h"
 #include "servers/common/shared_settings.h"
 #include "servers/run/shares.h"
 #include "servers/run/warmth.h"
@@ -172,6 +173,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
 
   record.set_run_pass(job_pass(farm.context.keys, call.capability).wire());
   record.set_account(sequence_of(call.object()));
+  record.set_generation(first_generation(farm.journal.skipped()));
   record.set_name(submission.name().empty() ? default_name(process) : submission.name());
   record.set_frames(submission.frames());
   record.set_all_spellings(true);

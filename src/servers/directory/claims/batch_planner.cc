@@ -39,7 +39,15 @@ class BatchPlanner {
   struct Made {
     size_t step = 0;
     uint64_t parent = 0;
+    uint64_t generation = 0;
   };
+
+  // A claim that this batch takes may inherit numbers from an earlier one.
+  Result<uint64_t> spare_generation(uint64_t id) const {
+    if (const stored::Claim* claim = names_.claims().find(id)) return claim->spare_generation();
+    if (new_claims_.contains(id)) return new_claims_.at(id);
+    return fail(Code::fenced, "a claim on a directory has been lost");
+  }
 
   // The machine checks that the claim has this number to spare.
   Result<void> create(const BatchRequest::Made& made) {
@@ -47,6 +55,8 @@ class BatchPlanner {
         !made_.emplace(made.object(), Made{plan_.steps.size()}).second) {
       return fail(Code::invalid, "that is no number for a new directory");
     }
+    const uint64_t generation = WICK_TRY(spare_generation(made.spare_of()));
+    made_.at(made.object()).generation = new_claims_[made.claim().id()] = generation;
     stored::Step& step = plan_.add(made.object());
     step.mutable_create()->set_depth(kDepthOfNewDirectories);
     step.set_spare_of(made.spare_of());
@@ -81,7 +91,8 @@ class BatchPlanner {
     call.message.bulk = call_.message.bulk.slice(bulk_used_, part.bulk_size());
     bulk_used_ += call.message.bulk.size();
     if (made_.contains(call.object())) {
-      WICK_TRY(names_.keys().mint().verify(call.capability, 0));
+      call.generation = made_.at(call.object()).generation;
+      WICK_TRY(names_.keys().mint().verify(call.capability, call.generation));
     } else if (group_of(call.object()) != names_.id()) {
       call.generation = WICK_TRY(prepare_for_other_group(call.capability, part));
     } else {
@@ -140,6 +151,7 @@ class BatchPlanner {
     stored::Entry& entry = *step.mutable_put()->mutable_entry();
     entry.set_kind(static_cast<uint32_t>(EntryKind::directory));
     entry.set_object(home.object());
+    entry.set_generation(made->second.generation);
     entry.set_home(true);
     return raise_floor_if_vacated(step);
   }
@@ -168,6 +180,7 @@ class BatchPlanner {
   const BatchRequest& request_;
   Plan plan_;
   std::map<uint64_t, Made> made_;
+  std::map<uint64_t, uint64_t> new_claims_;  // The generation of the directory of each.
   std::set<uint64_t> changed_;
   std::set<std::pair<uint64_t, std::string>> vacated_;
   std::vector<stored::Step> times_;
