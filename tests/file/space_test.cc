@@ -241,6 +241,20 @@ TEST(Space, ReclaimingSparesBareLinkedAndOpenFiles) {
   });
 }
 
+TEST(Space, ReclaimingSparesAFileThatIsBeingRead) {
+  SimCluster cluster(4, {.settings = {.retention = 1s}});
+  cluster.run([&] {
+    Client& client = cluster.client();
+    const Saved read = save_named(client, "/read", random_bytes(1, 600'000));
+    EXPECT_OK(Names(client).unlink(must(Names(client).target("/read"))));
+    EXPECT_OK(Files(client).stream(read.file, 0, read.file.size, [&](const Bytes&) -> Result<void> {
+      cluster.loop().sleep_for(2min);
+      WICK_TRY(Files(client).open(read.file.capability));
+      return {};
+    }));
+  });
+}
+
 TEST(Space, AnOpenFileOutlivesACutOf35SecondsWheneverItBegins) {
   for (Duration lead = 0s; lead < 32s; lead += 2400ms) {
     SCOPED_TRACE(lead.count());

@@ -96,6 +96,7 @@ Result<Bytes> Files::read(const File& saved, uint64_t offset, size_t size) {
     WICK_TRY(get_parts(client_, file, read, [&](uint64_t /*chunk*/, Bytes part) { only = std::move(part); }));
     return only;
   }
+  const std::shared_ptr<void> held = hold(saved);
   // The parts go straight to their places, so even a small cache is no limit on how many are on their way.
   const auto whole = std::make_shared_for_overwrite<char[]>(read.size());
   WICK_TRY(get_parts(client_, file, read, [&](uint64_t chunk, const Bytes& part) {
@@ -108,6 +109,7 @@ Result<void> Files::stream(const File& saved, uint64_t offset, uint64_t size,
                            const std::function<Result<void>(const Bytes&)>& sink) {
   const Extent read = extent_of(saved, offset, size);
   const OpenFile file = WICK_TRY(open_for(client_, saved, read));
+  const std::shared_ptr<void> held = hold(saved);
   for (const uint64_t chunk : read.chunks()) {
     const uint64_t window = std::min(kWidestWindow, kFirstWindow + 4 * chunk);
     const Extent wanted = read.within({0, Extent::of_chunk(chunk + window).end});
