@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <linux/limits.h>
 #include <linux/magic.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
@@ -214,6 +215,28 @@ Result<void> write_through(const Client& client, const Entry& entry, const Path&
   });
 }
 
+// For a file that must keep its inode. It is touched only once all the new bytes are on this machine and
+// there is room for them, and Ctrl-C waits for the rest.
+Result<void> overwrite(const Client& client, const Entry& entry, const Path& path, Progress& progress) {
+  Descriptor output(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!output) return cannot_write(path);
+  const Descriptor fetched = WICK_TRY(make_nameless_file("the new " + path.string()));
+  WICK_TRY(copy_counted(client, entry, progress,
+                        [&](std::string_view bytes) { return write_all(fetched.get(), bytes); }));
+  ++progress.files;
+  return offloaded(client.session.loop(), [&]() -> Result<void> {
+    const auto uninterrupted = put_off_signals();
+    const auto size = static_cast<off_t>(entry.size);
+    if (fallocate(output.get(), FALLOC_FL_KEEP_SIZE, 0, size) != 0 && (errno == ENOSPC || errno == EDQUOT))
+      return cannot_write(path);
+    off_t copied = 0;
+    while (copied < size && sendfile(output.get(), fetched.get(), &copied, size - copied) > 0) continue;
+    const bool is_whole = copied == size && ftruncate(output.get(), size) == 0;
+    return after_change(is_whole ? sync_and_close(std::move(output), path.string()) : cannot_write(path),
+                        "it may have only a part of the file");
+  });
+}
+
 class TreeFetcher {
  public:
   TreeFetcher(const Client& client, Progress& progress) : client_(client), progress_(progress) {}
@@ -313,9 +336,7 @@ class TreeFetcher {
 
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,
                       uint64_t& copied, const std::function<Result<void>(std::string_view)>& write) {
-  Files files(client);
-  const std::shared_ptr<void> hold = files.hold(file);
-  return files.stream(file, offset, size, [&](const Bytes& bytes) {
+  return Files(client).stream(file, offset, size, [&](const Bytes& bytes) {
     copied += bytes.size();
     return offloaded(client.session.loop(), [&] { return write(bytes.view()); });
   });
@@ -327,6 +348,8 @@ Result<void> get_file(const Client& client, const Entry& entry, const Path& loca
     return replace_alone(client, entry, local, progress);
   if (const std::optional<Path> behind = replaceable_behind(entry, local))
     return replace_alone(client, entry, *behind, progress);
+  if (stat(local.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0)
+    return overwrite(client, entry, local, progress);
   return write_through(client, entry, local, progress);
 }
 

@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
+#include <utility>
 
 #include "cli/local_file.h"
 #include "cli/output.h"
@@ -19,6 +21,7 @@ namespace {
 using Type = TarEntry::Type;
 
 constexpr char kSealedAttribute[] = "user.wick.sealed";
+constexpr char kTimeAttribute[] = "user.wick.nanoseconds";
 constexpr int kBufferSize = 1 << 20;
 constexpr int kTarBlock = 512;
 
@@ -46,16 +49,18 @@ Type type_of(archive_entry* entry) {
                             : Type::special;
 }
 
-bool is_sealed(archive_entry* entry) {
+std::optional<std::string_view> attribute(archive_entry* entry, std::string_view wanted) {
   const char* name = nullptr;
   const void* value = nullptr;
   size_t size = 0;
   for (archive_entry_xattr_reset(entry);
        archive_entry_xattr_next(entry, &name, &value, &size) == ARCHIVE_OK;) {
-    if (std::string_view(name) == kSealedAttribute) return true;
+    if (name == wanted) return std::string_view(static_cast<const char*>(value), size);
   }
-  return false;
+  return std::nullopt;
 }
+
+bool is_sealed(archive_entry* entry) { return attribute(entry, kSealedAttribute).has_value(); }
 
 // An export gives every entry the ids 0 and no names.
 bool has_other_owner(archive_entry* entry) {
@@ -74,15 +79,22 @@ la_ssize_t write_block(archive* writer, void* descriptor, const void* bytes, siz
 }
 
 // libarchive takes the two sides of a decimal time's point as they stand, so before 1970 the fraction counts
-// backwards. It has no way to write -0.5.
+// backwards. It has no way to write -0.5, so such a time goes into an attribute too.
 void set_time(archive_entry* entry, Duration time) {
-  if (time < 0s) time = std::min<Duration>(time, -1s);
+  if (time > -1s && time < 0s) {
+    const std::string exact = std::to_string(std::exchange(time, -1s).count());
+    archive_entry_xattr_add_entry(entry, kTimeAttribute, exact.data(), exact.size());
+  }
   archive_entry_set_mtime(entry, time / 1s, std::abs((time % 1s).count()));
 }
 
 Duration time_of(archive_entry* entry) {
   const Duration whole = since_epoch({archive_entry_mtime(entry), 0});
   const Duration fraction(archive_entry_mtime_nsec(entry));
+  if (const auto text = attribute(entry, kTimeAttribute); text && whole == -1s) {
+    int64_t exact = 0;
+    if (std::from_chars(text->begin(), text->end(), exact).ec == std::errc()) return Duration(exact);
+  }
   return whole < 0s ? whole - fraction : whole + fraction;
 }
 
@@ -187,7 +199,8 @@ Result<std::optional<TarEntry>> TarReader::next() {
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
       is_sealed(header),
       has_other_owner(header),
-      archive_entry_xattr_count(header) > (is_sealed(header) ? 1 : 0) ||
+      archive_entry_xattr_count(header) >
+              (is_sealed(header) ? 1 : 0) + (attribute(header, kTimeAttribute) ? 1 : 0) ||
           archive_entry_acl_types(header) != 0};
 }
 

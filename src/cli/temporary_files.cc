@@ -45,9 +45,11 @@ void remove_temporaries_on_signal() {
   }).detach();
 }
 
+std::shared_lock<std::shared_mutex> put_off_signals() { return std::shared_lock(temporaries().making); }
+
 bool make_temporary(const Path& path, const std::function<bool()>& make) {
   Temporaries& all = temporaries();
-  const std::shared_lock making(all.making);
+  const auto making = put_off_signals();
   if (!make()) return false;
   const std::scoped_lock listing(all.listing);
   all.paths.insert(path);

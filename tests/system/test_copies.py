@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 
-from cluster import WICK, eventually, known_bug
+from cluster import WICK, eventually
 from mounts import Mount, MountTest, shell
 
 
@@ -81,7 +81,6 @@ class Copies(MountTest):
         self.cluster.run("seal", kit, f"{out}/v3")
         self.assertEqual(self.cluster.text("ls", out).split(), ["v1", "v2", "v3"])
 
-    @known_bug("a get that writes in place can leave a part of the file")
     def test_an_interrupted_get_spares_a_file_with_hard_links(self):
         shell("head -c 4M /dev/urandom > large", self.a)
         shell("echo old > real; ln real twin; ln -s real link", self.cluster.scratch)
@@ -89,7 +88,6 @@ class Copies(MountTest):
                            wrapper=["prlimit", "--fsize=1000000", "--core=0"]).wait()
         self.assertEqual((self.cluster.scratch / "real").stat().st_size, 4)
 
-    @known_bug("a time in the last second of 1969 is inexact in a tar")
     def test_a_backup_keeps_every_time(self):
         self.cluster.run("mkdir", f"{self.name}/d")
         shell("touch -d @-0.5 d/f", self.a)
