@@ -6,7 +6,7 @@
 
 **Cause.** Linux leaves it to the file system to pass the bit on.
 
-**Fix.** The mount's `mkdir` does.
+**Fix.** The mount's `mkdir` does, and so do `wick mkdir` and Python's if the parent is given by a path.
 
 **Cost.** A lookup of the parent's mode, usually in the node's cache.
 

@@ -11,11 +11,6 @@
 namespace wick::name_calls {
 namespace {
 
-Result<void> require_directory(const Entry& entry) {
-  if (entry.kind == EntryKind::directory) return {};
-  return fail(Code::not_directory, quoted_name(entry.name) + " is not a directory");
-}
-
 bool are_bytes_of(std::string_view bytes, const Entry& entry) {
   if (entry.kind != EntryKind::file || bytes.size() != entry.size || bytes.size() > files::kMaxCarriedSize)
     return false;
@@ -147,6 +142,17 @@ Result<Capability> resolve_parent(const Client& client, const Target& target) {
   if (target.names.empty())
     return fail(Code::invalid, "the target needs a name: give a path below a directory");
   return resolve_directory(client, target.start, std::span(target.names).first(target.names.size() - 1));
+}
+
+Result<void> require_directory(const Entry& entry) {
+  if (entry.kind == EntryKind::directory) return {};
+  return fail(Code::not_directory, quoted_name(entry.name) + " is not a directory");
+}
+
+NameOptions for_child_of(const Entry& parent, NameOptions options) {
+  constexpr uint32_t kSetGroupId = 02000;
+  if ((parent.mode & kSetGroupId) != 0) options.mode = kSetGroupId | 0755;
+  return options;
 }
 
 proto::ChangeOrigin origin_of(const Client& client) {

@@ -51,6 +51,9 @@ Result<Capability> resolve_directory(const Client& client, const Capability& sta
                                      std::span<const std::string> names);
 // The directory with the target's last name. `invalid` if it has no names.
 Result<Capability> resolve_parent(const Client& client, const Target& target);
+Result<void> require_directory(const Entry& entry);
+// For a new directory that has been given no mode. It inherits the set-group-id bit.
+NameOptions for_child_of(const Entry& parent, NameOptions options);
 
 // Before and after a call to the first name's group, these have the cache get `Changed.afterwards`.
 void ask_for_news(const Client& client, std::span<TouchedName> touched);

@@ -143,7 +143,13 @@ Result<Entry> Names::mkdir(const Target& target, const NameOptions& options) {
     WICK_TRY(lookup(target));
     return fail(Code::exists, "the target exists already");
   }
-  return change_one(target, NameChange::MakeDirectory{}, options);
+  if (options.mode || target.names.size() == 1)
+    return change_one(target, NameChange::MakeDirectory{}, options);
+  const Entry parent = WICK_TRY(
+      name_calls::resolve(client_, target.start, std::span(target.names).first(target.names.size() - 1)));
+  WICK_TRY(name_calls::require_directory(parent));
+  return change_one({parent.capability, {target.names.back()}}, NameChange::MakeDirectory{},
+                    name_calls::for_child_of(parent, options));
 }
 
 Result<Entry> Names::link(const Target& target, const Capability& capability, const NameOptions& options) {

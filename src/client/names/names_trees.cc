@@ -170,16 +170,17 @@ Result<Entry> Names::mkdir_with_parents(const Target& target) {
   TreeProgress progress;
   if (!entry && is(entry.error(), Code::not_found) && !target.names.empty()) {
     for (const std::string& name : target.names) WICK_TRY(check_name(name));
-    Capability directory = target.start;
+    Entry parent = {.capability = target.start};
     for (const std::string& name : target.names) {
-      const Target next{directory, {name}};
+      const Target next{parent.capability, {name}};
       entry = lookup(next);
       if (!entry && is(entry.error(), Code::not_found)) {
-        entry = &name == &target.names.back() ? mkdir(next) : progress.note(mkdir(next));
+        entry = mkdir(next, name_calls::for_child_of(parent, {}));
+        if (&name != &target.names.back()) entry = progress.note(std::move(entry));
       }
       if (!entry && is(entry.error(), Code::exists)) entry = lookup(next);
       if (!entry || entry->kind != EntryKind::directory) break;
-      directory = entry->capability;
+      parent = *entry;
     }
   }
   if (entry && entry->kind != EntryKind::directory) {
