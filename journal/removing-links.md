@@ -1,27 +1,24 @@
 # Removing a link to a directory through a mount
 
-**The problem.** Linux takes a link for a directory, so `shutil.rmtree(LINK)`, `find LINK -delete` and `rsync --delete` above it emptied the library
-behind it. Only a program that was called `rm` was stopped.
+**The problem.** Linux takes a link for a directory, so `rm -r LINK`, `shutil.rmtree`, and `rsync --delete` above it emptied the library behind it.
 
-**Prevention is not possible** while links work as shared folders. `find LINK -name X -delete` must work there, and if every name matches, its calls are
-those of `find LINK -delete` but for the last. Whatever lets the one remove a name lets the other. These were considered and not built:
-
-| Rule | Why not |
+| Rule | Verdict |
 | --- | --- |
-| Show links as symlinks | `tar`, `cp -r` and `find` skip their data in silence |
-| Refuse every walk that starts at a link | It breaks `find -delete` in every shared folder, and misses `rsync` |
+| Stop programs that are called `rm` (release 0.2.0) | Misses all others |
+| Restore the names once the program reaches the link itself (release 0.3.0) | Others saw them missing meanwhile. A remover that was killed, stopped at an error or started a process for each name left them to expire |
+| Show links as symlinks | Exact, but `tar`, `cp -r` and `find` would skip their data in silence |
 | Hold removals back until the walk ends | A call that has returned would not be durable |
-| Restore all that was removed since the walk began | The two clocks need slack, so it brings back what others had removed on purpose |
+| Refuse only programs that descend, or that shun symlinks | A hand-written remover loses the top folder's files before it is recognised |
+| **Refuse whoever has listed the link from outside** (chosen) | A remover must list the link before its first removal, so it never gets one |
 
-**The rule.** The mount notes the names that a process removes behind a link that it has opened. If it has left nothing that it could remove, and either
-asks to remove the link or has been refused some name, they are restored. The call then fails with `EPERM`, so no undoing is silent, and a plain `rmdir` still
-removes the link. The second condition is needed because `rm` never gets to the link once a sealed tree or another link inside has refused it.
+**A wrong guess** was that prevention is impossible. That rested on `find LINK -name X -delete` having to work, whose calls are a remover's. It now fails
+with `EPERM`, and works from inside. That is the cost, and a `glob` of the link's top folder from outside pays it too.
 
-**A wrong guess.** At first a refusal excused the whole top-level name above it. In a share with one top folder, a single failed `unlink` then undid all that an
-application had removed. The test now follows the refusals down.
+**The edges.**
 
-**Open files.** The independent check found that the repair lost files that were still being written there, since the history cannot give a file back
-to its writer. So a process that is listing a directory behind a link may not remove a file that this mount has open for writing.
+- Perl's `remove_tree` enters the link first. It gives itself away by an `lstat` from outside, so a job's index leaves that call to the mount. That of `rsync` into a link does not count, since it goes by a descriptor.
+  Where Linux hides the caller's call, any look from outside counts.
+- `find` opens with `O_NOFOLLOW`, and so has said that it means no link's contents. That binds its children and the reader of its output. A shell's `LINK/*` does not.
+- A program that makes a file there is no remover, as `gzip -r` shows. Nor is one that sleeps by itself after a listing. One that is stopped, starved or waiting for the servers stays bound.
 
-**What remains.** This repairs, so others see the names missing meanwhile, and a program that is killed midway, or stops at its first error, leaves them in the history, as does one
-that starts a process for each name. With `--allow-other`, Linux refuses by mode without telling the mount. `rm -r LINK` used to be prevented, and is now only repaired.
+**What remains.** A list of names that reaches `rm` in any other way, as in `rm $(find LINK -type f)`, is the same as names that were typed.

@@ -20,11 +20,10 @@
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
-#include "mount/fuse/link_removals.h"
+#include "mount/fuse/link_walks.h"
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/retries.h"
-#include "mount/fuse/tree_walks.h"
 #include "mount/locks/locks.h"
 #include "mount/mount.h"
 #include "mount/prefetch/index_feeder.h"
@@ -64,8 +63,7 @@ struct Tree {
   IndexFeeder index;
   Inputs inputs;
   Waits waits;
-  TreeWalks walks;
-  LinkRemovals link_removals{*this};
+  LinkWalks walks{*this, loop};
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};

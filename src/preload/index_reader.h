@@ -124,7 +124,7 @@ class IndexReader {
   }
   // May be `kUnknownTime`.
   int64_t modified() {
-    if (found_.kind != Kind::directory) return found_.modified;
+    if (found_.kind != Kind::directory || found_.modified == kUnknownTime) return found_.modified;
     const auto directory = heap_.read<DirectoryRecord>(found_.directory);
     if (found_.directory == 0 || changed_.may_have(time_mark_of(directory.object))) return kUnknownTime;
     rely_on(directory.group);

@@ -6,6 +6,7 @@
 // and calls nothing newer than that.
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
+#include <sys/file.h>
 
 #include <clocale>
 #include <cstdarg>
@@ -85,6 +86,13 @@ FILE* with_large_buffer(FILE* stream, const char* mode) {
   }
   errno = saved;
   return stream;
+}
+
+// Nothing if the descriptor is bad.
+std::optional<bool> is_in_name_space(int descriptor, struct statx& file) {
+  struct statx root;
+  if (!identify(descriptor, "", file) || !identify(AT_FDCWD, JobView::kRoot, root)) return {};
+  return file.stx_dev_major == root.stx_dev_major && file.stx_dev_minor == root.stx_dev_minor;
 }
 
 int save_everything(int descriptor) {
@@ -238,16 +246,27 @@ int isatty(int descriptor) noexcept {
 // A job's other file systems are read-only or end with it, so they have nothing to save.
 int syncfs(int descriptor) noexcept {
   struct statx file;
-  struct statx root;
-  if (!identify(descriptor, "", file) || !identify(AT_FDCWD, JobView::kRoot, root)) return -1;
-  const bool is_on_mount =
-      file.stx_dev_major == root.stx_dev_major && file.stx_dev_minor == root.stx_dev_minor;
-  return is_on_mount ? save_everything(descriptor) : 0;
+  const std::optional<bool> is_on_mount = is_in_name_space(descriptor, file);
+  if (!is_on_mount) return -1;
+  return *is_on_mount ? save_everything(descriptor) : 0;
 }
 void sync() noexcept {
   const auto root = static_cast<int>(syscall(SYS_openat, AT_FDCWD, JobView::kRoot, O_RDONLY | O_CLOEXEC));
   save_everything(root);
   syscall(SYS_close, root);
+}
+
+// Linux's own lock is taken too, since it is the only one that the job's static programs heed.
+int flock(int descriptor, int how) noexcept {
+  WICK_NEXT(flock);
+  if ((*next)(descriptor, how) != 0) return -1;
+  struct statx file;
+  if (!is_in_name_space(descriptor, file).value_or(false) || !S_ISDIR(file.stx_mode) ||
+      syscall(SYS_ioctl, descriptor, wick::kLockFolder + (how & wick::kFlockBits), 0) == 0)
+    return 0;
+  const int error = errno;
+  (*next)(descriptor, LOCK_UN);
+  return refuse(error);
 }
 
 ssize_t read(int descriptor, void* bytes, size_t size) {

@@ -10,6 +10,9 @@
 
 namespace wick {
 
+// In a `LockReply` or a `RecallReply`.
+inline constexpr int kMostWaitsAhead = 256;
+
 // In order of strength.
 enum class LockMode : uint8_t { none, shared, exclusive };
 

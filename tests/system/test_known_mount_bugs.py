@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import subprocess
 
 from cluster import known_bug
 from mounts import MountTest, shell
@@ -24,11 +23,3 @@ class KnownMountBugs(MountTest):
             self.addCleanup(os.close, folder)
         fcntl.flock(here, fcntl.LOCK_EX)
         self.assertRaises(OSError, fcntl.flock, there, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-    @known_bug("removing a link as a tree, with a process for each name, empties the linked directory")
-    def test_removing_a_link_name_by_name_spares_the_linked_directory(self):
-        shell("mkdir assets shot; echo model > assets/chair", self.a)
-        self.cluster.run("ln", f"{self.name}/assets", f"{self.name}/shot/assets")
-        subprocess.run(["find", "shot", "-depth", "-exec", "rm", "-d", "{}", ";"], cwd=self.a,
-                       capture_output=True)
-        self.assertEqual(os.listdir(self.b / "assets"), ["chair"])

@@ -1,16 +1,27 @@
 """Removing a link to a directory through a mount does not leave that directory emptied."""
 
 import os
-import shutil
+import time
 import unittest
 
+from cluster import eventually
 from mounts import MountTest, shell
+from test_mount_locks import Holder
 
 LOOK = "find assets -printf '%p %m %s %l\\n' | sort; cat assets/a assets/1/2/z"
 REMOVERS = ["cp /bin/rm /dev/shm/$$; trap 'rm /dev/shm/$$' EXIT; ! /dev/shm/$$ -rf shot/assets",
             "! find shot/assets -delete",
             "python3 -c 'import shutil; shutil.rmtree(\"shot/assets\", ignore_errors=True)'",
-            "mkdir -p empty; rsync -r --delete empty/ shot || :"]
+            "mkdir -p empty; rsync -r --delete empty/ shot || :",
+            "! rm -rf shot", "cd shot/assets/1; ! rm -rf ../../../shot", "cd shot/assets; ! rm -rf $PWD",
+            "find shot -depth -exec rm -d {} ';'", "! find shot/assets -type f -exec rm {} +",
+            "! find shot/assets -type f | xargs rm", "git init -q shot; ! git -C shot clean -fdxq",
+            "perl -MFile::Path -e 'rmtree \"shot/assets\"'",
+            # These two stop at their first error, or die after their first removal.
+            "! python3 -c 'import os; [os.remove(d + os.sep + f) for d, _, files in "
+            "os.walk(\"shot/assets\", False) for f in files]'",
+            "! python3 -c 'import os; os.remove(next(e for e in list(os.scandir(\"shot/assets\")) "
+            "if e.is_file())); os._exit(1)'"]
 
 
 class Links(MountTest):
@@ -23,11 +34,12 @@ class Links(MountTest):
                  rm assets/gone""", self.a)
         self.cluster.run("ln", f"{self.name}/assets", f"{self.name}/shot/assets")
 
-    def expect_no_harm(self):
+    def expect_no_harm(self, removers=REMOVERS[:4]):
         before = shell(LOOK, self.b)
-        for remover in REMOVERS:
+        for remover in removers:
             for run in (lambda script: shell(script, self.a), self.job):
                 with self.subTest(remover):
+                    (self.a / "shot").mkdir(exist_ok=True)
                     self.cluster.run("ln", f"{self.name}/assets", f"{self.name}/shot/assets")
                     # The view through the link comes from the caches that saw the removals.
                     run(f"({remover}); (test ! -e shot/assets || cd shot; {LOOK}) > seen")
@@ -35,7 +47,7 @@ class Links(MountTest):
                     self.assertEqual((self.b / "seen").read_text(), before)
 
     def test_whatever_program_removes_it_as_a_tree(self):
-        self.expect_no_harm()
+        self.expect_no_harm(REMOVERS)
         shell("rmdir shot/assets", self.a)
 
     def test_even_if_the_program_is_refused_a_part_and_never_gets_to_the_link(self):
@@ -48,33 +60,32 @@ class Links(MountTest):
         self.cluster.run("ln", f"{self.name}/other", f"{self.name}/assets/1/other")
         self.expect_no_harm()
 
-    def test_or_another_machine_adds_a_name_meanwhile(self):
-        link = self.a / "shot/assets"
-        for name in os.listdir(link):
-            shutil.rmtree(link / name) if name == "1" else os.unlink(link / name)
-        (self.b / "assets/new").touch()
-        self.assertRaises(PermissionError, link.rmdir)
-        self.assertEqual(sorted(os.listdir(self.b / "assets")), ["1", "a", "new", "s", "z"])
-        link.rmdir()
+    def test_ordinary_work_there_may_remove(self):
+        script = """cp -r assets/1 shot/assets/copy; ls -lR shot > /dev/null; touch shot/assets/{x,y}.o
+                    rm shot/assets/*.o; rm -r shot/assets/copy; gzip -rq shot/assets || :
+                    gunzip -rq shot/assets || :; test -e assets/1/2/z -a ! -e assets/1/2/z.gz
+                    rm -rf first; cp -a assets first; cd shot/assets; cp -r 1 sub; rm -r sub
+                    printf 'clean:\\n\\trm *.o; find . -name "*.tmp" -delete\\n' > Makefile
+                    touch b.o 1/c.tmp; make -s clean; test ! -e b.o -a ! -e 1/c.tmp
+                    echo 'import glob, os; [os.remove(f) for f in glob.glob(os.getcwd() + "/*.py")]' > tidy.py
+                    python3 tidy.py; tar cf ../all.tar .; tar xf ../all.tar --no-same-owner
+                    g="git -c user.name=a -c user.email=a@b"; $g init -q; $g add a; $g commit -qm one
+                    $g add .; $g commit -qm two; $g checkout -q HEAD~; test ! -e z -a ! -e 1/a
+                    touch junk; cd ../..; git -C shot/assets clean -fq; test ! -e assets/junk
+                    rsync -a --delete first/ shot/assets/; diff -r first assets"""
+        shell(script, self.a)
+        self.job(script)
 
-    def test_a_refusal_does_not_undo_a_program_that_is_only_tidying(self):
-        shell("mkdir other; touch other/f; rm assets/[asz]", self.a)
-        self.cluster.run("seal", f"{self.name}/other", f"{self.name}/assets/1/sealed")
-        shell("! find shot/assets -name '[fz]' -delete", self.a)
-        self.assertEqual(shell("find assets -name z", self.b), "")
+    def test_so_may_a_program_that_has_shown_a_listing_to_its_user(self):
+        browser = Holder(self, self.a)
 
-    def test_what_was_removed_on_purpose_stays_removed(self):
-        link = self.a / "shot/assets"
-        shell("find shot/assets -name z -delete", self.a)
-        os.listdir(link)
-        (link / "a").unlink()
-        link.rmdir()
-        self.assertEqual(shell("find assets | sort", self.b).split(),
-                         ["assets", "assets/1", "assets/1/2", "assets/1/2/3", "assets/1/2/a", "assets/1/a",
-                          "assets/s"])
-        self.cluster.run("ln", f"{self.name}/assets", f"{self.name}/shot/assets")
-        shell("find shot/assets -mindepth 1 -delete; rmdir shot/assets", self.a)
-        self.assertEqual(os.listdir(self.b / "assets"), [])
+        def removes_after_a_rest():
+            browser("os.listdir('shot/assets')")
+            time.sleep(4)
+            return browser("os.remove('shot/assets/a')") == "ok"
+
+        eventually(removes_after_a_rest)
+        self.assertNotIn("a", os.listdir(self.b / "assets"))
 
 
 if __name__ == "__main__":

@@ -104,6 +104,16 @@ class LockFiles(MountTest):
         script = 'exec 9>lock 8<>state; flock 9; printf new >&8; flock -u 9; cat "$1/state"'
         self.assertEqual(shell(script, self.a, self.b), "new")
 
+    def test_an_unlock_fails_for_its_holders_refused_log_but_not_for_a_strangers(self):
+        holder = Holder(self, self.a)
+        for writer, outcome in (Holder(self, self.a), "ok"), (holder, "ESTALE"):
+            shell("mkdir logs; echo one > logs/log", self.b)
+            self.assertEqual(holder("lock = open('lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+            self.assertEqual(writer("log = open('logs/log', 'ab', 0)"), "ok")
+            shell("rm -r logs", self.b)
+            self.assertEqual(writer("log.write(b'two')"), "ok")
+            self.assertEqual(holder("fcntl.flock(lock, fcntl.LOCK_UN)"), outcome)
+
     def test_an_unlock_fails_if_what_was_written_under_the_lock_was_dropped(self):
         (self.a / "f").write_text("old")
         writer, idle = Holder(self, self.a), Holder(self, self.a)

@@ -130,6 +130,15 @@ class Heirs(MountTest):
             self.go_on()
         self.assertEqual(self.under_lock("cat table"), "old")
 
+    def test_nor_does_another_orphans(self):
+        self.start("lock = open('lock'); orphan(); subprocess.run(['flock', '0'], stdin=lock); pause()",
+                   self.a)
+        holder = self.program
+        self.start("lock = open('lock'); orphan(); f = open('table', 'wb', 0); f.write(b'ne'); pause()",
+                   self.a)
+        holder.communicate()
+        self.assertEqual(self.under_lock("cat table"), "old")
+
     def test_a_parents_lock_refreshes_the_files_of_a_child_that_shares_it(self):
         self.start("lock = open('lock'); ask, answer = os.pipe(), os.pipe()\n"
                    "fork(lambda: (os.read(ask[0], 1), flock(lock, LOCK_EX), os.write(answer[1], b'.')))\n"

@@ -43,9 +43,9 @@ class PathsTest(MountTest):
         shell("! rm -rf shot", self.a)
         self.assertEqual(shell("find assets", self.b), before)
 
-    def test_a_walk_that_starts_at_a_link_in_the_present_directory_may_remove(self):
+    def test_a_walk_that_starts_inside_a_link_may_remove(self):
         self.link_assets()
-        shell("find assets -name a -delete", self.a / "shot")
+        shell("cd assets; find . -name a -delete", self.a / "shot")
         self.assertEqual(shell("find assets -name a; find assets -name z | wc -l", self.b), "8\n")
 
     def test_rm_leaves_the_directory_behind_a_link_that_it_is_given(self):
@@ -62,7 +62,6 @@ class PathsTest(MountTest):
         shutil.rmtree(self.a / "shot/assets", ignore_errors=True)
         self.assertEqual(shell("find assets", self.b), before)
 
-    @known_bug("a walk that starts a process for each name empties the directory behind a link")
     def test_so_does_one_that_starts_a_process_for_each_name(self):
         before = self.link_assets()
         shell("find shot/assets -depth -exec rm -d {} ';' || true", self.a)
@@ -81,12 +80,25 @@ class PathsTest(MountTest):
                     test "$(stat -c %a $0/{plain,a,a/b,file} | xargs)" = "755 2755 2755 644" """
         shell(script.replace("$0", "here"), self.a)
         self.job(script.replace("$0", "there"))
-        self.assertEqual(shell("stat -c %a */a/b", self.b).split(), ["2755"] * 2)
+        self.cluster.run("mkdir", f"{self.name}/here/c")
+        self.cluster.run("mkdir", "-p", f"{self.name}/here/d/e")
+        self.cluster.start("mkdir", "f", cwd=self.a / "here").wait()
+        self.assertEqual(shell("stat -c %a */a/b here/{c,d,d/e,f}", self.b).split(), ["2755"] * 6)
 
-    @known_bug("after another machine moves a directory, `..` inside it stays the old parent")
+    def test_dots_never_lead_to_the_old_parent_of_a_directory_that_was_moved_elsewhere(self):
+        shell("mkdir -p old/shot/in new; echo old | tee old/grade > old/shot/own", self.a)
+        said = shell('''cat ../../grade; mv "$1/old/shot" "$1/old/take"; cat ../../grade
+                        mv "$1/old/take" "$1/new"; cat ../own "$2/old/grade"
+                        for call in "cat ../../grade" "ls ../.." "touch ../../made" "mv ../own ../../own"; do
+                          (! LC_ALL=C $call 2>&1) | grep -o Stale | uniq
+                        done''', self.a / "old/shot/in", self.b, self.a)
+        self.assertEqual(said.split(), ["old"] * 4 + ["Stale"] * 4)
+        self.assertEqual(os.listdir(self.b / "old"), ["grade"])
+
+    @known_bug("after another machine moves a directory, `..` inside it does not lead to the new parent")
     def test_dots_lead_to_the_new_parent_of_a_directory_that_was_moved_elsewhere(self):
         shell("mkdir -p old/shot new; echo old > old/grade; echo new > new/grade", self.a)
-        self.assertEqual(shell('mv "$1/old/shot" "$1/new"; cat ../grade', self.a / "old/shot", self.b),
+        self.assertEqual(shell('mv "$1/old/shot" "$1/new"; cat ../grade || :', self.a / "old/shot", self.b),
                          "new\n")
 
     @known_bug("`..` leads through a directory that may not be searched")

@@ -101,6 +101,14 @@ LockRanges FileLock::held_by(Owner owner) const {
   return found == owners_.end() ? LockRanges() : found->second;
 }
 
+FileLock::Waits FileLock::waits_ahead(std::optional<Owner> owner, const LockRange& range) const {
+  Waits ahead;
+  for (const auto& [other, ranges] : owners_) {
+    if (other != owner && ranges.obstacle_to(range)) ahead.merge(hooks_.waits_ahead(other));
+  }
+  return ahead;
+}
+
 std::optional<FileLock::Obstacle> FileLock::local_obstacle(Owner owner, const LockRange& range,
                                                            uint64_t copy) const {
   for (const auto& [other, ranges] : owners_) {
@@ -113,10 +121,11 @@ std::optional<FileLock::Obstacle> FileLock::local_obstacle(Owner owner, const Lo
 }
 
 Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const LockRange& range, bool wait,
-                                                         uint64_t copy) {
+                                                         uint64_t copy, const GivesUp& gives_up) {
   const auto tried = turned_away_.extract(owner);
   const bool trusts = tried && wait && range.mode == LockMode::shared;
-  auto outcome = take(owner, range, wait, copy, trusts ? std::optional(tried.mapped()) : std::nullopt);
+  auto outcome =
+      take(owner, range, wait, copy, trusts ? std::optional(tried.mapped()) : std::nullopt, gives_up);
   if (outcome && *outcome && copy != 0 && range.mode == LockMode::exclusive) {
     if (turned_away_.size() >= kMostTurnedAway) turned_away_.erase(turned_away_.begin());
     turned_away_[owner] = last_revoked_;
@@ -125,8 +134,8 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
 }
 
 Result<std::optional<FileLock::Obstacle>> FileLock::take(Owner owner, const LockRange& range, bool wait,
-                                                         uint64_t copy,
-                                                         std::optional<uint64_t> trusts_since) {
+                                                         uint64_t copy, std::optional<uint64_t> trusts_since,
+                                                         const GivesUp& gives_up) {
   check();
   hooks_.finish_unlocks();
   Loop& loop = client_.session.loop();
@@ -138,8 +147,9 @@ Result<std::optional<FileLock::Obstacle>> FileLock::take(Owner owner, const Lock
   for (uint64_t place = 0;;) {
     const LockRange needed = whole_ ? kWholeFile : range;
     if (const auto obstacle = local_obstacle(owner, range, copies_.contains(owner) ? 0 : copy)) {
-      if (!wait) return obstacle;
-      changed_.wait();
+      if (!wait || (gives_up && gives_up(waits_ahead(owner, range)))) return obstacle;
+      if (local_obstacle(owner, range, copies_.contains(owner) ? 0 : copy))
+        changed_.wait(gives_up && kind_ == LockRequest::FCNTL ? loop.now() + kRetryPause : kNever);
       just_granted = false;
     } else if (check(); is_unsettled()) {
       WICK_TRY(patiently([&] { return call_off_changes(client_.deadline()); }));
@@ -147,7 +157,9 @@ Result<std::optional<FileLock::Obstacle>> FileLock::take(Owner owner, const Lock
     } else if (!granted_.covers(needed)) {
       const proto::LockReply reply = WICK_TRY(
           patiently([&] { return ask(needed, wait ? LockRequest::WAIT : LockRequest::TRY, place); }));
-      if (reply.has_obstacle() && !wait) return Obstacle{LockRange::from_wire(reply.obstacle())};
+      const Waits ahead(reply.waits_ahead().begin(), reply.waits_ahead().end());
+      if (reply.has_obstacle() && (!wait || (gives_up && gives_up(ahead))))
+        return Obstacle{LockRange::from_wire(reply.obstacle())};
       place = reply.place();
       just_granted = !reply.granted().empty();
     } else if (!just_granted && claim_->safe_until() <= loop.now()) {
@@ -264,6 +276,8 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
   proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
   *reply.mutable_ranges() = (is_unsettled() ? LockRanges(kWholeFile) : granted_).wire();
   reply.set_is_memory(is_memory);
+  const Waits ahead = waits_ahead(std::nullopt, LockRange::from_wire(request.wanted()));
+  for (const uint64_t wait : ahead | std::views::take(kMostWaitsAhead)) reply.add_waits_ahead(wait);
   return reply;
 }
 

@@ -20,6 +20,9 @@ class FileLock {
  public:
   using Owner = uint64_t;
   using Kind = proto::LockRequest::Kind;
+  // Numbers of waits for locks, which are passed from holders to waiters so that those can find deadlocks.
+  using Waits = std::set<uint64_t>;
+  using GivesUp = std::function<bool(const Waits& ahead)>;
 
   struct Obstacle {
     LockRange range;
@@ -31,6 +34,8 @@ class FileLock {
     std::function<void()> finish_unlocks = [] {};
     // These owners have lost their locks, and must be kept from changing anything. Never blocks.
     std::function<void(const std::vector<Owner>&)> lost = [](const auto&) {};
+    // What to tell those who wait for this owner. Never blocks.
+    std::function<Waits(Owner)> waits_ahead = [](Owner) { return Waits(); };
   };
 
   // The client must be a claimant's.
@@ -39,12 +44,13 @@ class FileLock {
 
   // Gives the owner the range in its mode, unless another's lock is in the way and it does not wait. Blocks,
   // and may be cancelled. `copy` says which copy of the file the owner could write as memory, and is 0 for
-  // none.
+  // none. While it waits, `gives_up` is asked again and again, and may block.
   //
   // An owner that fails to get an exclusive lock on a file that it could map, and then waits for a shared
   // one, trusts the holder to have kept the file valid, as LMDB does. So it fails if a holder is revoked in
   // between.
-  Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait, uint64_t copy = 0);
+  Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait, uint64_t copy = 0,
+                                       const GivesUp& gives_up = nullptr);
   // Returns what would be in the way of that lock, without taking it. `ignored` is as in `LockRequest`.
   Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range,
                                        std::span<const uint64_t> ignored = {});
@@ -74,7 +80,8 @@ class FileLock {
 
  private:
   Result<std::optional<Obstacle>> take(Owner owner, const LockRange& range, bool wait, uint64_t copy,
-                                       std::optional<uint64_t> trusts_since);
+                                       std::optional<uint64_t> trusts_since, const GivesUp& gives_up);
+  Waits waits_ahead(std::optional<Owner> owner, const LockRange& range) const;
   LockRanges held() const;
   std::optional<Obstacle> local_obstacle(Owner owner, const LockRange& range, uint64_t copy = 0) const;
   Result<proto::LockReply> ask(const LockRange& range, proto::LockRequest::Patience patience, uint64_t place,

@@ -35,12 +35,18 @@ inline bool is_in_execve(std::string_view status) {
   return !is_exiting(status) && field(status, "VmExe") == 0;
 }
 
-// MAJOR:MINOR of the file that a path leads to. Its file system is not asked, so this cannot hang on it.
-inline std::string device_at(int folder, const std::string& path) {
+struct FileIdentity {
+  std::string device;  // MAJOR:MINOR
+  uint64_t number = 0;
+};
+
+// For the file that a path leads to. Its file system is not asked, so this cannot hang on it.
+inline FileIdentity identity_at(int folder, const std::string& path) {
   struct statx file = {};
   if (statx(folder, path.c_str(), AT_STATX_DONT_SYNC | AT_EMPTY_PATH, 0, &file) != 0) return {};
-  return fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor);
+  return {fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor), file.stx_ino};
 }
+inline std::string device_at(int folder, const std::string& path) { return identity_at(folder, path).device; }
 
 class ProcFolder {
  public:
@@ -50,8 +56,18 @@ class ProcFolder {
     return wick::read_file(descriptor_.get(), fmt::format("{}/{}", process, name));
   }
 
+  FileIdentity identity_of(pid_t process, std::string_view link) const {
+    return identity_at(descriptor_.get(), fmt::format("{}/{}", process, link));
+  }
   std::string device_of(pid_t process, std::string_view link) const {
-    return device_at(descriptor_.get(), fmt::format("{}/{}", process, link));
+    return identity_of(process, link).device;
+  }
+
+  std::string link_text(pid_t process, std::string_view link) const {
+    std::array<char, PATH_MAX + 1> text = {};
+    std::ignore =
+        readlinkat(descriptor_.get(), fmt::format("{}/{}", process, link).c_str(), text.data(), PATH_MAX);
+    return text.data();
   }
 
   // The string at that address of the process's memory.

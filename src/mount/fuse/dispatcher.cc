@@ -7,6 +7,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/files/hash_tree.h"
+#include "mount/fuse/dots.h"
 #include "mount/fuse/followers.h"
 #include "mount/fuse/hard_links.h"
 #include "mount/fuse/lookups.h"
@@ -111,6 +112,18 @@ void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
     return operation(tree, request, rest...);
   };
   start_even_if_fenced(raw, until_fenced, std::forward<Arguments>(arguments)...);
+}
+
+// As `start`, for a request about an inode that a path may have reached by `..`.
+template <typename Operation, typename... Arguments>
+void start_on_path(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
+  const auto checked = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
+                                                                        const InodeRef& inode,
+                                                                        const auto&... rest) -> Result<void> {
+    if (WICK_TRY(came_by_outdated_dots(tree, request.thread(), *inode))) return request.refuse(ESTALE);
+    return operation(tree, request, inode, rest...);
+  };
+  start(raw, checked, std::forward<Arguments>(arguments)...);
 }
 
 void add_place(Tree& /*tree*/, std::vector<Place>& /*places*/, const auto& /*other*/) {}
@@ -282,13 +295,13 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   start_even_if_fenced(raw, release, inode_at(raw, id));
 }
 
-void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
-  const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request, const InodeRef& inode) {
+void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+  const auto open = [&owner = dispatcher(raw), flags = file->flags](Tree& tree, Request& request,
+                                                                    const InodeRef& inode) {
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
-    const uint64_t handle = owner.next_listing++;
+    const uint64_t handle = new_handle(tree, request.thread());
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
-    tree.walks.opened(handle, request.thread(), inode);
-    tree.link_removals.opened(request.thread(), *inode);
+    tree.walks.opened(handle, request.thread(), inode, flags);
     if (tree.inputs.is_lister(request.thread())) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {
@@ -297,12 +310,12 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     }
     return Result<void>();
   };
-  start(raw, open, inode_at(raw, id));
+  start_on_path(raw, open, inode_at(raw, id));
 }
 
 template <bool kPlus>
 void on_readdir(fuse_req_t raw, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* file) {
-  dispatcher(raw).tree.walks.listed(file->fh);
+  dispatcher(raw).tree.walks.listed(file->fh, fuse_req_ctx(raw)->pid);
   start(raw, [=, listing = dispatcher(raw).listings.at(file->fh)](Tree& tree, Request& request) {
     return listing->read(tree, request, offset, size, kPlus);
   });
@@ -322,6 +335,14 @@ void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));
+}
+
+Result<void> lock_folder(Tree& tree, Request& request, const InodeRef& folder, LockCall call) {
+  const std::string success(sizeof(fuse_ioctl_out), '\0');
+  call.success = success;
+  WICK_TRY(tree.locks.set(request, folder, call));
+  request.answer(success);
+  return {};
 }
 
 void add_lock_operations(fuse_lowlevel_ops& on) {
@@ -345,7 +366,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
     if (dispatcher(raw).tree.kernel_turns.takes_lookup(raw, parent, name)) return;
-    start(raw, lookup, inode_at(raw, parent), std::string(name));
+    start_on_path(raw, lookup, inode_at(raw, parent), std::string(name));
   };
   on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
     dispatcher(raw).tree.inodes.forget(id, lookups);
@@ -356,15 +377,19 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       WICK_TRY(tree.output_looks.described(*inode, by_handle));
+      tree.walks.described(request.thread(), *inode);
       if (writes) return get_attributes(tree, request, inode);
       catch_up(tree, *inode);
       if (has_lost_place(*inode)) return request.refuse(ESTALE);
       return get_attributes(tree, request, inode);
     };
-    start(raw, describe, inode_at(raw, id));
+    start_on_path(raw, describe, inode_at(raw, id));
   };
   on.setattr = on_setattr;
-  on.access = [](fuse_req_t raw, Id id, int access) { start(raw, check_access, inode_at(raw, id), access); };
+  on.access = [](fuse_req_t raw, Id id, int access) {
+    dispatcher(raw).tree.walks.may_enter(fuse_req_ctx(raw)->pid);
+    start_on_path(raw, check_access, inode_at(raw, id), access);
+  };
   on.readlink = [](fuse_req_t raw, Id id) {
     dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     fuse_reply_readlink(raw, inode_at(raw, id)->entry.content.c_str());
@@ -400,13 +425,16 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.opendir = on_opendir;
   on.readdir = on_readdir<false>;
   on.readdirplus = on_readdir<true>;
-  on.releasedir = [](fuse_req_t raw, Id, fuse_file_info* file) {
+  on.releasedir = [](fuse_req_t raw, Id id, fuse_file_info* file) {
     dispatcher(raw).tree.walks.closed(file->fh);
-    start(raw, [listing = dispatcher(raw).listings.extract(file->fh).mapped()](Tree& tree, Request& request) {
+    const auto release = [handle = file->fh, listing = dispatcher(raw).listings.extract(file->fh).mapped()](
+                             Tree& tree, Request& request, const InodeRef& folder) {
       request.answer();
+      Result<void> unlocked = tree.locks.release(*folder, handle, [] { return Result<void>(); });
       listing->closed(tree);
-      return Result<void>();
-    });
+      return unlocked;
+    };
+    start_even_if_fenced(raw, release, inode_at(raw, id));
   };
   on.fsyncdir = [](fuse_req_t raw, Id, int, fuse_file_info*) {
     start(raw, [](Tree& tree, Request&) {
@@ -414,9 +442,12 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return outcome_of_changes(tree);
     });
   };
-  on.ioctl = [](fuse_req_t raw, Id, unsigned call, void*, fuse_file_info*, unsigned, const void*, size_t,
-                size_t) {
-    call == kSaveEverything ? start(raw, save_everything) : static_cast<void>(fuse_reply_err(raw, ENOTTY));
+  on.ioctl = [](fuse_req_t raw, Id id, unsigned call, void*, fuse_file_info* file, unsigned, const void*,
+                size_t, size_t) {
+    if (call == kSaveEverything) return start(raw, save_everything);
+    if ((call & ~kFlockBits) == kLockFolder && inode_at(raw, id)->directory)
+      return start(raw, lock_folder, inode_at(raw, id), flock_call(file->fh, file->fh, call & kFlockBits));
+    fuse_reply_err(raw, ENOTTY);
   };
   on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };
 }

@@ -19,7 +19,6 @@ struct Dispatcher {
   Tree tree;
   ListingMemory listing_memory;
   std::unordered_map<uint64_t, std::shared_ptr<OpenDirectory>> listings;
-  uint64_t next_listing = 0;
   Threads threads;
 };
 

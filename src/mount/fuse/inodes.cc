@@ -25,12 +25,6 @@ bool same_bytes(const Inode& inode, const Entry& entry) {
          inode.entry.capability.same_object(entry.capability);
 }
 
-bool is_at_or_below(const Inode& inode, const Inode& top) {
-  const Inode* above = &inode;
-  while (above != nullptr && above != &top) above = above->parent.get();
-  return above != nullptr;
-}
-
 void split_time(int64_t time, uint64_t& seconds, uint32_t& nanoseconds) {
   const auto whole = std::chrono::floor<std::chrono::seconds>(Duration(time));
   seconds = whole.count();
@@ -55,6 +49,12 @@ void erase_value(Map& map, const Key& key, const Inode* inode) {
 }
 
 }  // namespace
+
+bool is_at_or_below(const Inode& inode, const Inode& top) {
+  const Inode* above = &inode;
+  while (above != nullptr && above != &top) above = above->parent.get();
+  return above != nullptr;
+}
 
 bool Inode::unpublished() const { return writing && writing->unpublished(); }
 
@@ -125,6 +125,15 @@ std::vector<InodeRef> Inodes::directories(const Port& port, uint64_t object) con
   std::vector<InodeRef> found;
   for (Inode* inode : values_at(directories_, object)) {
     if (inode->entry.capability.port == port) found.push_back(inode->shared_from_this());
+  }
+  return found;
+}
+
+std::vector<InodeRef> Inodes::directories_numbered(uint64_t number) const {
+  if (number == FUSE_ROOT_ID) return {at(FUSE_ROOT_ID)};
+  std::vector<InodeRef> found;
+  for (const uint64_t object : {number, number | ~uint64_t{INT64_MAX}}) {
+    for (Inode* inode : values_at(directories_, object)) found.push_back(inode->shared_from_this());
   }
   return found;
 }

@@ -100,6 +100,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::unique_ptr<Semaphore> turn;  // Changes to one inode happen one at a time.
 };
 
+bool is_at_or_below(const Inode& inode, const Inode& top);
+
 using PlaceKey = std::pair<uint64_t, std::string>;  // A directory's object number, and a name.
 
 // A name in a directory.
@@ -141,6 +143,7 @@ class Inodes {
   std::vector<InodeRef> at_name(const Inode& parent, std::string_view name) const;
   // A directory has an inode for each path by which it has been reached.
   std::vector<InodeRef> directories(const Port& port, uint64_t object) const;
+  std::vector<InodeRef> directories_numbered(uint64_t number) const;
 
   // The directory, and its inodes for other paths, through which it shows the same drafts.
   std::vector<const Inode*> sharing_drafts(const Inode& directory) const;

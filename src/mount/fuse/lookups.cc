@@ -256,6 +256,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   if (!tree.outputs.empty() && !tree.inputs.is_lister(request.thread()))
     WICK_TRY(tree.output_looks.looked_up({parent, name}, found.get(), request.thread()));
   tree.index.looked_up(*parent, name);
+  tree.walks.looked_up(request.thread(), *parent, found.get());
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found != nullptr);
   if (!request.is_answered()) tree.replies.answer(request, found);
   return {};

@@ -349,17 +349,14 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
 }
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
-  if (const int refusal = WICK_TRY(tree.link_removals.refusal(request, place)))
-    return request.refuse(refusal);
+  if (tree.walks.refuses_removal(request.thread(), *place.parent)) return request.refuse(EPERM);
   HardLinks links(tree);
   return change_names(tree, request, place, place, [&]() -> Result<void> {
     tree.brackets.before_removal(place);
     if (tree.behind.remove(place, removal)) {
       unlink_inodes(tree, place);
-    } else if (const Result<void> removed = remove_at_servers(tree, place, removal, links); !removed) {
-      if (removed.error().code == Code::not_empty)
-        WICK_TRY(tree.link_removals.failed(request.thread(), place));
-      return fail(removed.error());
+    } else {
+      WICK_TRY(remove_at_servers(tree, place, removal, links));
     }
     tree.brackets.removed(place);
     return {};

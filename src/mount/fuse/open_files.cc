@@ -160,6 +160,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   writing.hides_entry = hides_entry;
   if ((flags & O_TRUNC) != 0) writing.replace_any_version();
   tree.drafts.create(*inode);
+  tree.walks.made_file(request.thread(), *place.parent);
   tree.moved_inputs.note_made(*inode);
   tree.brackets.made(place, (flags & O_EXCL) != 0);
   if (may_read_old_bytes(flags)) tree.output_looks.watch(inode);

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
+#include "mount/fuse/callers.h"
 #include "mount/fuse/open_files.h"
 #include "mount/locks/refresh.h"
 #include "protocol/safety_times.h"
@@ -38,6 +39,21 @@ LockRanges all_but(const LockRange& range) {
   return all;
 }
 
+// Such an owner's other users may well unlock, so Linux looks for no deadlock there either.
+bool is_open_files_wait(const Tree& tree, pid_t thread) {
+  const std::optional<SystemCall> call = call_of(tree.processes, thread, tree.client.deadline());
+  return call && static_cast<int>(call->arguments[1]) == F_OFD_SETLKW;
+}
+
+Takers takers_for(const Tree& tree, pid_t asker, const Inode& locked, uint64_t handle) {
+  const pid_t opener = tree.processes.process_of(opener_in(handle));
+  if (opener == asker || !tree.processes.has_ended(opener)) return {asker, opener};
+  // A daemon that has inherited the file may have another program lock it, and then stands for the opener.
+  const pid_t parent = tree.processes.parent_of(asker);
+  if (!possessions_of(tree, {parent}).open.contains(locked.number)) return {asker, opener};
+  return {asker, opener, parent};
+}
+
 bool has_shared_range(const LockRanges& held) {
   return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
@@ -54,7 +70,11 @@ Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind
                   if (!holders.empty()) unlocks.collect();
                   unlocks.wait();
                 },
-            .lost = [this, &locks](const auto& owners) { locks.fence(*this, owners); }}) {}
+            .lost = [this, &locks](const auto& owners) { locks.fence(*this, owners); },
+            .waits_ahead =
+                [kind, &locks](FileLock::Owner owner) {
+                  return kind == kFcntl ? locks.deadlocks_.ahead_of(owner) : FileLock::Waits();
+                }}) {}
 
 Locks::Locks(Tree& tree) : tree_(tree), threads_(tree.loop) {}
 
@@ -123,17 +143,25 @@ Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall&
 
 Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall& call) {
   const pid_t process = tree_.processes.process_of(request.thread());
-  const Takers takers = {process, tree_.processes.process_of(opener_in(call.handle))};
-  WICK_TRY(give_stored_number(tree_, *inode));
+  const Takers takers = takers_for(tree_, process, *inode, call.handle);
+  if (!inode->directory) WICK_TRY(give_stored_number(tree_, *inode));
   const File file = file_for(inode->serial, call.kind);
   const LockRanges before = file->lock.held_by(call.owner);
 
   Result<std::optional<FileLock::Obstacle>> outcome = fail(Code::io);
+  bool has_waited = false;
   const auto ask = [&] {
     // Each inode has pages of its own.
     const bool may_map =
         access_in(call.handle) == Access::write && inode->writing && inode->writing->writers.is_mappable();
-    outcome = file->lock.lock(call.owner, call.range, call.waits, may_map ? inode->id : 0);
+    std::optional<Deadlocks::Wait> wait;
+    const auto gives_up = [&](const FileLock::Waits& ahead) {
+      if (!std::exchange(has_waited, true) && call.kind == kFcntl &&
+          !is_open_files_wait(tree_, request.thread()))
+        wait.emplace(deadlocks_, call.owner, tree_.committer.wall_time());
+      return wait && wait->closes_cycle(ahead);
+    };
+    outcome = file->lock.lock(call.owner, call.range, call.waits, may_map ? inode->id : 0, gives_up);
     if (!outcome || *outcome) return;
     Holder& holder = file->holders.try_emplace(call.owner, Party{inode}, process).first->second;
     holder.handles[call.handle].set(call.range);
@@ -146,7 +174,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
     return request.refuse(EINTR);
   }
   if (!outcome) return request.refuse(outcome.error().code == Code::no_space ? ENOLCK : EIO);
-  if (*outcome) return request.refuse(EAGAIN);
+  if (*outcome) return request.refuse(call.waits ? EDEADLK : EAGAIN);
 
   // The refresh starts a spoiled draft afresh, after which nothing else would tell its writers.
   if (inode->writing && inode->writing->spoiled()) {
@@ -158,7 +186,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   const std::vector<InodeRef> writable = guarded_by(*inode, call.kind, takers);
   if (const auto holder = file->holders.find(call.owner); holder != file->holders.end())
     holder->second.takers_files = {writable.begin(), writable.end()};
-  Result<void> fresh = refresh(tree_, *inode, takers);
+  Result<void> fresh = inode->directory ? Result<void>() : refresh(tree_, *inode, takers);
   if (fresh) fresh = refresh_others(tree_, *inode, writable, takers);
   for (const InodeRef& other : read_under_locks(process)) {
     if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other, takers);
@@ -168,7 +196,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   if (inode->writing) inode->writing->may_be_named_late = false;
   if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
   if (fresh && file->lock.held_by(call.owner).empty()) return fail(lock_lost(*inode));
-  if (fresh && request.answer()) return {};
+  if (fresh && request.answer(call.success)) return {};
   LockRanges most = all_but({call.range.start, call.range.end});
   most.add(before);
   file->lock.limit(call.owner, most);
@@ -406,7 +434,7 @@ bool Locks::is_written_by(const Writing& writing, const std::set<pid_t>& process
 }
 
 // Any log may have lines from a child of the holder that has ended. But it may be a stranger's, so an outage
-// only puts its save off.
+// only puts its save off, and a refusal is left to its writers. The holder's own have been saved by now.
 Result<void> Locks::publish_logs(const OpenDrafts& open) {
   std::vector<InodeRef> logs = tree_.drafts.open_files();
   std::erase_if(logs, [&](const InodeRef& each) {
@@ -418,10 +446,8 @@ Result<void> Locks::publish_logs(const OpenDrafts& open) {
   Threads saving(tree_.loop);
   saving.spawn([&] {
     outcome = parallel_for(tree_.loop, logs.size(), kLogsAtOnce, [&](size_t index) -> Result<void> {
-      const std::shared_ptr<Writing> writing = logs[index]->writing;
-      WICK_TRY(tree_.drafts.publish_so_far(logs[index]));
-      if (writing && writing->spoiled()) return fail(writing->failure());
-      return {};
+      Result<void> saved = tree_.drafts.publish_so_far(logs[index]);
+      return saved || is_outage(saved.error()) ? saved : Result<void>();
     });
   });
   saving.join();

@@ -13,6 +13,7 @@
 #include "mount/drafts/releases.h"
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
+#include "mount/locks/deadlocks.h"
 #include "mount/locks/party.h"
 
 namespace wick::mount {
@@ -25,6 +26,7 @@ struct LockCall {
   uint64_t handle = 0;
   LockRange range = {};
   bool waits = false;
+  std::string_view success = {};  // The reply that says so.
 };
 
 LockCall flock_call(FileLock::Owner owner, uint64_t handle, int how);
@@ -124,6 +126,7 @@ class Locks {
   void release_idle();
 
   Tree& tree_;
+  Deadlocks deadlocks_;
   std::map<Key, File> files_;
   std::list<LostHolder> lost_;
   // The threads and processes that have lately been asked which locks they share, each with the id of the

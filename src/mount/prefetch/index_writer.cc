@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/connect/name_guards.h"
+
 namespace wick::mount {
 namespace {
 
@@ -153,7 +155,8 @@ void IndexWriter::add(Directory& parent, const Entry& entry, uint64_t inode) {
   const std::string_view link = kind == Kind::symlink ? entry.content : std::string_view();
   const NameRecord record = {.inode = inode,
                              .size = kind == Kind::symlink ? link.size() : entry.size,
-                             .modified = entry.modified,
+                             // The mount must hear who looks at a link; see fuse/link_walks.h.
+                             .modified = is_link_to_directory(entry) ? kUnknownTime : entry.modified,
                              .changed = entry.changed,
                              .mode = static_cast<uint16_t>(entry.mode & ALLPERMS),
                              .kind = kind};

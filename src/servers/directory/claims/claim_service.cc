@@ -1,6 +1,7 @@
 #include "servers/directory/claims/claim_service.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/claims/claimant.h"
 #include "client/leases/permits.h"
@@ -84,13 +85,16 @@ Result<proto::LockReply> ClaimService::try_lock(const stored::Claim& claim, cons
   for (const Instant give_up = names_.loop().now() + kLongestWait; names_.loop().now() < give_up;) {
     stored::DirectoryCommand command;
     stored::LockChange& change = *command.mutable_change_lock();
-    const std::optional<LockRange> obstacle = WICK_TRY(recall_holders(claim, request, change, is_memory));
+    std::set<uint64_t> waits_ahead;
+    const std::optional<LockRange> obstacle =
+        WICK_TRY(recall_holders(claim, request, change, is_memory, waits_ahead));
     const bool asks = !obstacle && request.patience() != LockRequest::TEST;
     if (asks) *change.mutable_grant() = claim;
     proto::LockReply reply;
     if (asks || !change.shrinks().empty())
       reply = parse_record<proto::LockReply>(WICK_TRY(names_.commit(std::move(command))));
     if (obstacle) *reply.mutable_obstacle() = obstacle->wire();
+    for (const uint64_t wait : waits_ahead | std::views::take(kMostWaitsAhead)) reply.add_waits_ahead(wait);
     reply.set_good_for(names_.recalls().good_for(claim.claimant()).count());
     if (!asks || !reply.granted().empty()) return reply;
   }
@@ -99,7 +103,8 @@ Result<proto::LockReply> ClaimService::try_lock(const stored::Claim& claim, cons
 
 Result<std::optional<LockRange>> ClaimService::recall_holders(const stored::Claim& claim,
                                                               const LockRequest& request,
-                                                              stored::LockChange& change, bool& is_memory) {
+                                                              stored::LockChange& change, bool& is_memory,
+                                                              std::set<uint64_t>& waits_ahead) {
   const LockRange wanted = LockRange::from_wire(request.wanted());
   std::vector<stored::Claim> holders;
   WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
@@ -119,6 +124,8 @@ Result<std::optional<LockRange>> ClaimService::recall_holders(const stored::Clai
     recall.set_waits(request.patience() == LockRequest::WAIT);
     const proto::RecallReply reply = WICK_TRY(names_.recalls().ask(holder, std::move(recall)));
     is_memory |= reply.is_memory();
+    for (const uint64_t wait : reply.waits_ahead() | std::views::take(kMostWaitsAhead))
+      waits_ahead.insert(wait);
     const LockRanges had = LockRanges::from_wire(holder.ranges());
     LockRanges kept = LockRanges::from_wire(reply.ranges());
     kept.limit_to(had);

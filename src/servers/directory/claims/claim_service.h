@@ -39,7 +39,8 @@ class ClaimService : public proto::ClaimsService {
   // the way.
   Result<std::optional<LockRange>> recall_holders(const stored::Claim& claim,
                                                   const proto::LockRequest& request,
-                                                  stored::LockChange& change, bool& is_memory);
+                                                  stored::LockChange& change, bool& is_memory,
+                                                  std::set<uint64_t>& waits_ahead);
 
   NameGroup& names_;
   std::map<std::pair<uint64_t, stored::Claim::Kind>, Queue> queues_;

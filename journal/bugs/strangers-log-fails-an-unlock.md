@@ -1,0 +1,13 @@
+# An unrelated program's log fails an unlock
+
+**Found by** the independent check of a workstation's mount.
+
+**Symptom.** SQLite reported an error for a row that it had committed, after another machine removed the folder of some other program's log.
+
+**Cause.** An unlock saves every open log, and gave any of their refusals to the unlocker.
+
+**Fix.** Only the logs of the holder and its children can fail it so.
+
+**Cost.** None.
+
+**Test.** `test_an_unlock_fails_for_its_holders_refused_log_but_not_for_a_strangers` in `tests/system/test_mount_lock_files.py`.
