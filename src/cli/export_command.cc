@@ -97,9 +97,11 @@ class Exporter {
     return {};
   }
 
-  using Identity = std::tuple<size_t, uint64_t, uint64_t>;
+  // Two names are one file only if they can be read alike, since one of them may have been revoked.
+  using Identity = std::tuple<size_t, uint64_t, Check>;
   Identity identity_of(const Entry& entry) const {
-    return {levels_.back().copy, entry.serial, entry.capability.object};
+    return {levels_.back().copy, entry.serial,
+            entry.capability.restricted(kRead).value_or(entry.capability).check};
   }
 
   void note_written(const Entry& entry, const std::string& path) {

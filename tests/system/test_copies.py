@@ -43,6 +43,13 @@ class Copies(MountTest):
         subprocess.run(["tar", "-x", "--warning=none"], input=archive, cwd=local, check=True)
         self.assertEqual(shell(counts, local).split(), wanted)
 
+    def test_a_backup_leaves_a_revoked_hard_link_out(self):
+        shell("echo x > kept; ln kept shared", self.a)
+        self.cluster.run("cap", "revoke", f"{self.name}/kept")
+        backup = self.cluster.run("export", self.name, status=1)
+        self.assertIn(b"shared", backup.stderr)
+        self.assertNotIn(b"shared", backup.stdout)
+
     def test_a_copy_within_its_own_tree_leaves_itself_out(self):
         for verb in ("put", "get"):
             shell(f"mkdir -p {verb}/backups; echo x > {verb}/scene", self.a)
