@@ -2,11 +2,11 @@
 #include "web/gate.h"
 
 #include <fmt/format.h>
+#include <netdb.h>
 #include <sodium.h>
 
 #include "client/connect/local_files.h"
 #include "client/connect/text.h"
-#include "node/local/deployed.h"
 #include "platform/encoding.h"
 
 namespace wick::web {
@@ -35,6 +35,24 @@ Result<std::string> kept_token(const Path& path) {
   return token;
 }
 
+Result<void> require_loopback(const std::string& host) {
+  const addrinfo any{};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, &any, &found) != 0)
+    return fail(Code::invalid, "--listen needs an address of this machine, such as 127.0.0.1");
+  const Finally free([&] { ::freeaddrinfo(found); });
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    std::array<char, NI_MAXHOST> text{};
+    ::getnameinfo(each->ai_addr, each->ai_addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+    if (const std::string_view ip = text.data(); !ip.starts_with("127.") && ip != "::1")
+      return fail(Code::denied,
+                  fmt::format("{} is no loopback address, and the token would cross the network in plain "
+                              "HTTP; use a tunnel, or a proxy on this machine that adds TLS",
+                              ip));
+  }
+  return {};
+}
+
 std::string as_in_url(const std::string& host) {
   return lower_case(host.contains(':') && !host.starts_with('[') ? '[' + host + ']' : host);
 }
@@ -42,11 +60,10 @@ std::string as_in_url(const std::string& host) {
 }  // namespace
 
 Result<Gate> Gate::open(const cli::WebOptions& options) {
-  if (options.listen.empty()) return fail(Code::invalid, "--listen needs an address, such as 127.0.0.1");
+  WICK_TRY(require_loopback(options.listen));
   Gate gate;
   gate.token_ = options.token_file ? WICK_TRY(kept_token(*options.token_file)) : new_token();
-  const bool everywhere = options.listen == "0.0.0.0" || options.listen == "::";
-  gate.own_host_ = as_in_url(everywhere ? host_name() : options.listen);
+  gate.own_host_ = as_in_url(options.listen);
   gate.hosts_ = {"localhost", "127.0.0.1", "[::1]", gate.own_host_};
   for (const std::string& host : options.hosts) gate.hosts_.insert(as_in_url(host));
   return gate;

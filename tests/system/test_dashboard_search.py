@@ -81,6 +81,22 @@ class Search(ClusterTest):
         self.assertEqual([self.browser.text(part) for part in ("#log-title", "#log-note", "#log")],
                          ["Frame 8", "", "Loading…"])
 
+    def test_a_search_has_no_time_limit_as_a_whole(self):
+        # Each of its three questions outlasts every time limit that began before the last was asked.
+        self.open(1280)
+        self.browser.run("""
+            let [older, newer] = [[], []];
+            AbortSignal.timeout = () => newer[newer.push(new AbortController()) - 1].signal;
+            const usual = window.fetch;
+            window.fetch = async (url, options) => {
+              if (!url.startsWith('api/jobs?')) return usual(url, { headers: options.headers });
+              for (const limit of older) limit.abort();
+              [older, newer] = [newer, []];
+              const next = { 0: 2e6, 2e6: 1e6 }[/before=(\\d+)/.exec(url)[1]];
+              return next ? Response.json({ jobs: [], next }) : usual(url, options);
+            };""")
+        self.assertEqual(self.find("SH007 anim"), ["seq040_sh007_anim_v001"])
+
     def test_work_that_no_processor_can_take_is_a_trouble(self):
         self.open(1280)
         self.browser.wait_for("#health", "All is well")

@@ -61,6 +61,11 @@ class Serving(WebTest):
         file.write_text("")
         self.assertIn("holds no token", self.cluster.error("web", "--port", 0, "--token-file", file))
 
+    def test_it_refuses_to_listen_beyond_loopback(self) -> None:
+        for address in ("0.0.0.0", "0", "::"):
+            self.assertIn("plain HTTP", self.cluster.error("web", "--listen", address, "--port", self.web.port))
+        self.assertEqual(self.serve(self.cluster, "--listen", "localhost").get("/api/state").status, 200)
+
     def test_it_listens_on_loopback_and_knows_its_names(self) -> None:
         sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
         self.assertIn([f"0100007F:{self.web.port:04X}", "0A"], [[each[1], each[3]] for each in sockets])

@@ -32,10 +32,12 @@ export async function request(name, parameters, signal = AbortSignal.timeout(PAT
   throw Object.assign(new Error(error), { status: response.status });
 }
 
-// The reply to a question that has been dropped never reaches the page.
+// The reply to a question that has been dropped never reaches the page. Each question has its own time limit, since
+// a search may ask any number.
 export async function ask(name, parameters, signal) {
-  const reply = await (await request(name, parameters, signal)).json();
-  signal?.throwIfAborted();
+  const limited = signal && AbortSignal.any([signal, AbortSignal.timeout(PATIENCE)]);
+  const reply = await (await request(name, parameters, limited)).json();
+  limited?.throwIfAborted();
   return reply;
 }
 
@@ -53,8 +55,7 @@ export function repeat(element, milliseconds, look, onError, onLate = () => {}) 
       if (!element.classList.contains('stale')) onLate();
       element.classList.add('stale');
     }, LATE);
-    const signal = AbortSignal.any([own.signal, AbortSignal.timeout(PATIENCE)]);
-    const error = await look(signal).then(() => null, (thrown) => thrown);
+    const error = await look(own.signal).then(() => null, (thrown) => thrown);
     if (own !== current) return;
     clearTimeout(lateTimer);
     lateTimer = null;
