@@ -12,6 +12,31 @@ std::shared_ptr<PyConnection> connect(const py::object& dir, const std::optional
   return std::make_shared<PyConnection>(ConnectOptions{folder.path, node, duration_from(timeout)});
 }
 
+// For arguments that do not fit, pybind11 prints them all, and any may be a capability's text.
+struct DiscreetCalls : py::cpp_function {
+  static PyObject* dispatch(PyObject* self, PyObject* arguments, PyObject* keywords) {
+    PyObject* result = dispatcher(self, arguments, keywords);
+    if (result != nullptr || PyErr_ExceptionMatches(PyExc_TypeError) == 0) return result;
+    py::error_already_set error;
+    const py::tuple parts = py::str(error.value()).attr("partition")("\nInvoked with: ");
+    if (py::len(parts[1]) != 0) error.value().attr("args") = py::make_tuple(parts[0].attr("rstrip")());
+    error.restore();
+    return nullptr;
+  }
+
+  static void apply_to(py::handle scope) {
+    for (const py::handle member : scope.attr("__dict__").attr("values")()) {
+      if (PyType_Check(member.ptr())) apply_to(member);
+      const py::handle function = py::detail::get_function(member);
+      if (!PyCFunction_Check(function.ptr())) continue;
+      // NOLINTBEGIN(cppcoreguidelines-pro-type-reinterpret-cast): this is how Python keeps such a function.
+      reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml->ml_meth =
+          reinterpret_cast<PyCFunction>(reinterpret_cast<void (*)()>(dispatch));
+      // NOLINTEND(cppcoreguidelines-pro-type-reinterpret-cast)
+    }
+  }
+};
+
 }  // namespace
 
 PYBIND11_MODULE(_wick, module) {
@@ -32,6 +57,7 @@ PYBIND11_MODULE(_wick, module) {
   bind_files(module, connection);
   bind_jobs(module, connection);
   bind_services(module, connection);
+  DiscreetCalls::apply_to(module);
 }
 
 }  // namespace wick::python

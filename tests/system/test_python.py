@@ -123,6 +123,11 @@ class Client(ClusterTest):
         self.assert_fails("invalid", self.w.read, "/", -1)
         self.assertRaises(TypeError, self.w.create, "text")
         self.assertRaises(TypeError, self.w.lookup, 7)
+        root = str(self.w.lookup("/").capability)
+        for misuse in (lambda: self.w.read(f"{root}/f", "0"), lambda: wick.Capability(txt=root)):
+            with self.assertRaisesRegex(TypeError, "incompatible") as raised:
+                misuse()
+            self.assertNotIn(root, repr(raised.exception))
         self.assertEqual({wick.Error.__bases__, wick.OutcomeUnknown.__bases__}, {(Exception,)})
         self.assertEqual(pickle.loads(pickle.dumps(wick.Error("denied", "no"))).code, "denied")
         self.w.close()
