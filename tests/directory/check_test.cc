@@ -1,6 +1,7 @@
 // The check behind `wick fsck` finds damage that is planted in the groups, and nothing else.
 #include <gmock/gmock.h>
 
+#include "client/files/content.h"
 #include "client/names/name_check.h"
 #include "directory/name_space.h"
 #include "servers/directory/name_group.h"
@@ -85,6 +86,24 @@ TEST(Check, FindsANameWhoseFileIsGoneOrUnclaimed) {
     must(object::destroy(cluster.client().session.kernel(), file, cluster.client().deadline()));
     EXPECT_THAT(problems(cluster), ElementsAre(HasSubstr("/f: its file has been destroyed")));
   });
+}
+
+TEST(Check, WaitsForHoldersThatHaveOnlyJustGoneSilent) {
+  with_names(
+      [](SimCluster& cluster, NameSpace& names) {
+        const Entry young = must(names.write(names.at("/f"), std::string(100'000, 'x')));
+        std::vector<std::string> holders;
+        for (const ServerId id : files::Places(must(files::Content::parse(young.content)).places))
+          cluster.kill(holders.emplace_back("s" + std::to_string(id - 1)));
+        Threads restart(cluster.loop());
+        restart.spawn([&] {
+          cluster.loop().sleep_for(6s);
+          for (const std::string& holder : holders) cluster.start(holder);
+        });
+        cluster.loop().sleep_for(2s);
+        EXPECT_THAT(problems(cluster), IsEmpty());
+      },
+      {.servers = 5});
 }
 
 TEST(Check, FindsADirectoryThatIsCutOffOrMisplaced) {

@@ -11,6 +11,8 @@ namespace {
 using proto::CopyState;
 
 constexpr Duration kCallTime = 2s;
+// A server that has been absent for less than this may only be restarting, or stalled.
+constexpr Duration kLongestRestart = 10s;
 
 Result<CopyState::State> examine(ServerContext& context, ServerId server, const BlobId& blob) {
   const auto map = context.session.locator().known();
@@ -22,6 +24,12 @@ Result<CopyState::State> examine(ServerContext& context, ServerId server, const 
   const Via via{context.loop().now() + kCallTime, WICK_TRY(Port::from_wire(record->port()))};
   return WICK_TRY(proto::ScrubberStub(context.kernel()).examine(context.keys.server_pass(), query, via))
       .state();
+}
+
+bool has_only_just_gone(const ServerContext& context, ServerId server) {
+  const auto map = context.session.locator().known();
+  return is_absent(context, *map, server) && !has_gone(*map, server) &&
+         !context.replicas.is_given_up(server) && context.replicas.absence(server) < kLongestRestart;
 }
 
 bool is_silent(const ServerContext& context, ServerId server) {
@@ -57,7 +65,9 @@ Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
   size_t lacking = 0;
   size_t unknown = 0;
   for (const ServerId server : content.places) {
-    const Result<CopyState::State> state = examine(context, server, content.blob);
+    const Result<CopyState::State> state = has_only_just_gone(context, server)
+                                               ? fail(Code::unavailable)
+                                               : examine(context, server, content.blob);
     sound += state == CopyState::HELD && !is_unreliable(context, server) ? 1 : 0;
     lacking += state == CopyState::LACKING || state == CopyState::AWAY ? 1 : 0;
     unknown += state ? 0 : 1;
