@@ -1,18 +1,18 @@
-# A renewal leaves a thief's jobs running
+# A renewal left a thief's jobs running, and the root unrevoked
 
-**Found by** reading the project's own known issues and limits.
+**Found by** the project's own list of known issues.
 
-**Symptom.** Jobs that were queued with a leaked login go on after `wick user renew`, and the user's root is not revoked. Nor does revoking a directory end the
-capabilities that somebody has noted below it.
+**Symptom.** After `wick user renew`, a job that a thief had queued went on with all the user's authority. Spawned processes did end.
 
-**Cause.** A thief's jobs have the same pass as the user's, and hold the same root.
+**Cause.** The renewal was built to keep the user's queue, and a thief's jobs look like any other.
 
-**Fix.** None yet. These were weighed, and none was built.
+**Fix.** It now ends all that ran under the old login, and revokes the root, as a removal does. `--keep-jobs` is for a login that was only lost. The command
+revokes the new passes once, which ends the jobs of all earlier ones, so it also works against servers of 0.3.0.
 
-| Option | Why not |
-| --- | --- |
-| End the jobs, and revoke the root | That is `wick user remove` and `wick user add`. A login that was merely lost would cost its user a night's frames |
-| Tell the jobs apart by where they came from | A thief can use the user's own machine |
-| Revoke all that is below a directory | A file has one generation, so its names in other users' folders and in sealed trees would die too |
+**Left open.** Capabilities that were noted below a revoked directory go on working. Such a one is bit for bit that in a colleague's link, a hard link, a sealed
+copy or the history, so revoking the whole tree would end those too, and a sealed copy cannot be mended. To tell them apart, a capability would have to carry
+the generation of every directory above it, for which its 44 bytes have no room. `test_what_a_thief_has_noted_below_the_root_ends` is expected to fail.
 
-**Test.** `test_a_thiefs_job_ends` in `tests/system/test_renewed_logins.py`, which is expected to fail.
+**Cost.** A plain renewal gives up the user's queue, and others' links to the root.
+
+**Test.** `test_a_thiefs_jobs_and_root_end`, in `tests/system/test_renewed_logins.py`.

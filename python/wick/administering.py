@@ -39,9 +39,11 @@ def rekey(ticket: _Path | None = None, dir: _Path | None = None) -> dict[str, An
     return dict(_report(["cluster", "rekey", "--yes"], [] if ticket is None else [ticket], dir=dir))
 
 
-def renew_user(name: str, login: _Path | None = None, dir: _Path | None = None) -> str:
+def renew_user(name: str, login: _Path | None = None, dir: _Path | None = None, *,
+               keep_jobs: bool = False) -> str:
     """Does `wick user renew NAME`, and returns the path of the new login."""
-    return str(_report(["user", "renew"], [name], login=login, dir=dir)["login"])
+    command = ["user", "renew", *(["--keep-jobs"] if keep_jobs else [])]
+    return str(_report(command, [name], login=login, dir=dir)["login"])
 
 
 def fleet_ticket(name: str, file: _Path, networks: Sequence[str] = (), dir: _Path | None = None) -> list[str]:

@@ -137,11 +137,12 @@ Result<void> retire_server_disk(LinuxLoop& loop, const Folder& folder, const std
                  storage.files_short_of_copies() == 0;
         });
     WICK_TRY(after_change(emptied, kListChanged));
-    WICK_TRY(change_list(folder, server, [&](DiskList& list) -> Result<void> {
+    const Result<void> unlisted = change_list(folder, server, [&](DiskList& list) -> Result<void> {
       if (is_wanted(list)) return fail(Code::exists, listed + " has been added again, and stays");
       std::erase(list.retiring, listed);
       return {};
-    }));
+    });
+    WICK_TRY(is_wanted_again() ? unlisted : after_change(unlisted, kListChanged));
   }
   return unless_stopped(await_storage(loop, folder, node, deadline, [&](const proto::NodeStorage& storage) {
     return find_disk(storage, listed) == nullptr || is_wanted_again();

@@ -55,8 +55,9 @@ Result<std::vector<proto::Network>> networks_shared_with_servers(const Client& a
 }
 
 Result<Ticket> issue_fleet_ticket(const Client& admin, const std::string& name,
-                                  const std::vector<proto::Network>& networks) {
-  const Result<Capability> added = WICK_TRY(Admin::of(admin)).add_fleet(name, networks);
+                                  const std::vector<proto::Network>& networks, bool is_second_try) {
+  const Result<Capability> added =
+      WICK_TRY(Admin::of(admin)).repeating(is_second_try).add_fleet(name, networks);
   if (!added && added.error().code == Code::exists) {
     return fail(
         Code::exists,

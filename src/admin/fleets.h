@@ -17,7 +17,7 @@ Result<std::vector<proto::Network>> networks_shared_with_servers(const Client& a
 
 // Leaves `cluster` and `seeds` to the caller.
 Result<Ticket> issue_fleet_ticket(const Client& admin, const std::string& name,
-                                  const std::vector<proto::Network>& networks);
+                                  const std::vector<proto::Network>& networks, bool is_second_try);
 // Ends the ticket, and expels every processor that it has admitted.
 Result<void> expel_fleet(const Client& admin, const std::string& name);
 

@@ -107,7 +107,8 @@ Result<ClusterSecret> read_cluster_secret(const Folder& folder) {
   return WICK_TRY(read_node_config(folder, nodes.front().name)).cluster_secret;
 }
 
-Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name) {
+Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name,
+                            bool is_second_try) {
   Ticket ticket{role, name};
   // Whoever has a login may make a workstation's ticket.
   if (role == Role::workstation) {
@@ -128,7 +129,8 @@ Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role
     if (self != nullptr && own != ServerSettings::of(*self)) ticket.settings = toml_text(own);
   }
   if (role == Role::processor) {
-    const auto passes = calls.add_account(processor_account(name), {ObjectKind::ticket});
+    const auto passes =
+        calls.repeating(is_second_try).add_account(processor_account(name), {ObjectKind::ticket});
     if (!passes && passes.error().code == Code::exists) return name_taken(name);
     ticket.pool_pass = WICK_TRY(passes).at(0);
   }
@@ -165,8 +167,9 @@ Result<std::vector<std::string>> adopt_settings(Session& session, const Folder& 
   return replaced;
 }
 
-Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline) {
+Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline, const std::string& secret) {
   proto::Redemption request;
+  request.set_secret(secret);
   request.set_node_name(ticket.name);
   const auto granted = proto::LocateStub(session.kernel())
                            .redeem(ticket.pool_pass.value_or(Capability()), request, {deadline});

@@ -36,14 +36,17 @@ const proto::ServerRecord* present_server(const proto::ClusterMap& roster, const
 Result<ClusterSecret> read_cluster_secret(const Folder& folder);
 
 // Leaves `seeds` to the caller. A server's ticket can be made only where `read_cluster_secret` works.
-Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name);
+Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name,
+                            bool is_second_try = false);
 
 // Gives this folder the settings that all servers should share, and returns the keys that it had set
 // otherwise. Those may date from an earlier join, so they stay only if another server runs from the folder.
 Result<std::vector<std::string>> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket,
                                                 Duration timeout);
-// Exchanges a processor's ticket for a pool pass that only this machine has.
-Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline);
+// Exchanges a processor's ticket for a pool pass that only this machine has. With a secret, it can be
+// repeated.
+Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline,
+                           const std::string& secret = {});
 
 // Makes the node's folder, and enters a server in the roster. After a failure it can be tried again.
 Result<void> enrol_node(Session& session, const Folder& folder, const Ticket& ticket, Address address,

@@ -101,6 +101,7 @@ class Command {
   // Says that the command has changed something, so that a later error is no definite one. See
   // `after_change`.
   void note_change(std::string state) { changed_ = std::move(state); }
+  bool has_changed() const { return changed_.has_value(); }
   // Says that stdout now holds data, so that a later error must not be printed there.
   void begin_data() { data_begun_ = true; }
   // Prints the error, if any, and gives the exit status. With --json the error also goes to stdout.

@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/handout.h"
 #include "cli/output.h"
+#include "cli/setup_note.h"
 #include "client/connect/admin.h"
 #include "client/connect/connect.h"
 #include "client/connect/seeds.h"
@@ -92,51 +93,41 @@ Result<void> prepare_settings(const Folder& folder, const Ticket& ticket) {
   return change_setting(folder, "node", ticket.name);
 }
 
-// Removes the account that an earlier try has left, unless a node has joined with it after all.
-Result<void> clear_way(Command& command, const Client& client, Handout& handout, const std::string& account) {
-  Admin admin = WICK_TRY(Admin::of(client));
-  const std::vector<proto::Account> accounts = WICK_TRY(admin.accounts());
-  const auto found = std::ranges::find(accounts, account, &proto::Account::name);
-  if (found == accounts.end()) return handout.begin();
-  if (!handout.is_second_try() ||
-      std::ranges::count(found->kinds(), std::to_underlying(ObjectKind::ticket)) == 0)
-    return {};
-  WICK_TRY(admin.remove_account(account));
-  command.note_change("the earlier ticket has ended; give the command again to finish");
-  return {};
+// An account that was there before must never be taken for an earlier try's.
+Result<void> begin_unless_taken(const Client& client, Handout& handout, const std::string& account) {
+  const std::vector<proto::Account> accounts = WICK_TRY(WICK_TRY(Admin::of(client)).accounts());
+  return std::ranges::count(accounts, account, &proto::Account::name) == 0 ? handout.begin() : Result<void>();
 }
 
 Result<void> redeem(Command& command, Ticket& ticket, const ClusterAddress& cluster, uint32_t ip,
-                    Instant deadline) {
+                    const SetupNote& note, Instant deadline) {
   if (ticket.role != Role::processor) return {};
   // For a fleet the servers judge the address that calls them, which must be the one that the node will use.
   const auto as_node = WICK_TRY(Session::open(command.loop(), cluster, {.address = {ticket.fleet ? ip : 0}}));
-  WICK_TRY(redeem_ticket(*as_node, ticket, deadline));
-  command.note_change(
-      ticket.fleet
-          ? "the fleet has admitted this machine; give the command again to finish"
-          : fmt::format("the ticket is used up; ask for a new one, after `wick node expel {}`", ticket.name));
+  WICK_TRY(redeem_ticket(*as_node, ticket, deadline, note.secret));
+  command.note_change("the cluster has admitted this machine; give the command again to finish");
   return {};
 }
 
 // The old nodes go only for a ticket that has worked. One of them may hold the new node's UDP port until
 // then.
 Result<void> leave_old_cluster(Command& command, Ticket& ticket, const ClusterAddress& cluster,
-                               const Arrival& arrival, Instant deadline) {
+                               const Arrival& arrival, const SetupNote& note, Instant deadline) {
   const Folder& folder = command.folder();
   const uint32_t ip =
       WICK_TRY(offloaded(command.loop(), [&] { return wanted_address(arrival.address, cluster.seeds); })).ip;
   WICK_TRY(check_free({ip}));
   // A server's folder is refused below, which must not cost the ticket.
   if (std::ranges::count(WICK_TRY(list_nodes(folder)), Role::server, &ListedNode::role) == 0)
-    WICK_TRY(redeem(command, ticket, cluster, ip, deadline));
+    WICK_TRY(redeem(command, ticket, cluster, ip, note, deadline));
   WICK_TRY(offloaded(command.loop(), [&] { return move_folder_to(folder, ticket.cluster); }));
   if (ticket.role != Role::processor)
     command.note_change("the folder's old nodes are forgotten; give the command again to finish");
   return {};
 }
 
-Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster, const Arrival& arrival) {
+Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster, const Arrival& arrival,
+                  const SetupNote& note) {
   const Folder& folder = command.folder();
   SessionOptions options;
   if (ticket.role == Role::server) options.pass = ClusterKeys(*ticket.cluster_secret).server_pass();
@@ -144,12 +135,14 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   const Instant deadline = command.loop().now() + command.timeout();
   WICK_TRY(session->locator().map(deadline));
   const bool is_rekeyed = !check_cluster(folder, ticket);
-  if (is_rekeyed) WICK_TRY(leave_old_cluster(command, ticket, cluster, arrival, deadline));
+  if (is_rekeyed) WICK_TRY(leave_old_cluster(command, ticket, cluster, arrival, note, deadline));
   // Without the settings, nothing says that the folder's nodes are of this cluster.
   if (is_present(folder.settings())) WICK_TRY(forget_expelled_nodes(*session, folder, deadline));
   if (is_present(folder.node_file(ticket.name))) {
     // A fleet's machine joins at every boot, whether or not it has kept its folder.
-    if (ticket.fleet && WICK_TRY(read_node_file(folder, ticket.name)).role == Role::processor) return {};
+    if ((ticket.fleet || note.is_second_try) &&
+        WICK_TRY(read_node_file(folder, ticket.name)).role == ticket.role)
+      return {};
     return fail(Code::exists,
                 fmt::format("{0} has joined already; `wick node start {0}` starts it", ticket.name));
   }
@@ -158,7 +151,7 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   WICK_TRY(address);
   // A processor's ticket works only once, so the folder must first be known to be writable.
   WICK_TRY(make_folders(folder.nodes()));
-  if (!is_rekeyed) WICK_TRY(redeem(command, ticket, cluster, address->ip, deadline));
+  if (!is_rekeyed) WICK_TRY(redeem(command, ticket, cluster, address->ip, note, deadline));
   const bool had_settings = is_present(folder.settings());
   WICK_TRY(prepare_settings(folder, ticket));
   if (!had_settings && ticket.role != Role::processor)
@@ -189,11 +182,15 @@ Result<void> found_command(Command& command) {
   const Folder& folder = command.folder();
   WICK_TRY(require_owner(folder));
   const Descriptor turn = WICK_TRY(lock_folder(folder));
-  if (is_present(folder.settings()))
-    return fail(Code::exists, folder.path.string() + " holds a cluster already");
-  const Address address = WICK_TRY(choose_address(arrival.address, {}));
 
-  return command.on_loop([&]() -> Result<void> {
+  return with_setup_note(command, name, Role::server, [&](const SetupNote& note) -> Result<void> {
+    if (is_present(folder.settings())) {
+      if (note.is_second_try && is_present(folder.node_file(name)))
+        return start_and_report(command, arrival, name);
+      return fail(Code::exists, folder.path.string() + " holds a cluster already");
+    }
+    const Address address =
+        WICK_TRY(offloaded(command.loop(), [&] { return choose_address(arrival.address, {}); }));
     NodeConfig founder{name, Role::server, address, random_secret(command.loop())};
     founder.machine = WICK_TRY(this_machine());
     const Settings settings{.seeds = {arrival.address.value_or(address.text())}, .node = name};
@@ -225,27 +222,31 @@ Result<void> ticket_command(Command& command) {
   if (!fleet && !networks.empty()) command.wrong_usage("--network needs --fleet");
   check_name_word(command, name);
   const ClientSettings settings = WICK_TRY(read_client_settings(command.folder()));
-  // A ticket cannot be issued twice, so its file must be known to be writable first.
-  if (path != "-" && is_present(path)) return fail(Code::exists, path + " exists; name a new file");
   std::optional<Handout> handout;
   if (path != "-") {
     handout.emplace(WICK_TRY(
         Handout::open(path, fmt::format("the ticket of the {} {} in {}", fleet ? "fleet" : role_name(*role),
                                         name, settings.cluster.port.text()))));
+    const auto is_first_tries = [&] {
+      const Result<Ticket> earlier = read_toml<Ticket>(path);
+      return earlier && earlier->name == name && earlier->cluster == settings.cluster.port;
+    };
+    if (is_present(path) && !(handout->is_second_try() && is_first_tries()))
+      return fail(Code::exists, path + " exists; name a new file");
   }
 
   auto issued = command.with_client([&](Client& client) -> Result<void> {
     if (fleet && networks.empty()) networks = WICK_TRY(networks_shared_with_servers(client));
-    // Other roles have no account, and ending a fleet's would expel any machines that it has.
-    if (handout && role == Role::processor && !fleet)
-      WICK_TRY(clear_way(command, client, *handout, processor_account(name)));
-    Result<Ticket> given = fleet ? issue_fleet_ticket(client, name, networks)
-                                 : issue_ticket(client, command.folder(), *role, name);
-    if (handout && !given && given.error().code != Code::outcome_unknown) handout->call_off();
+    // Other roles have no account.
+    const std::string account = fleet ? fleet_account(name) : processor_account(name);
+    if (handout && role == Role::processor) WICK_TRY(begin_unless_taken(client, *handout, account));
+    const bool is_second_try = handout && handout->is_second_try();
+    Result<Ticket> given = fleet ? issue_fleet_ticket(client, name, networks, is_second_try)
+                                 : issue_ticket(client, command.folder(), *role, name, is_second_try);
+    if (handout && !given) handout->note_failure(given.error());
     Ticket ticket = WICK_TRY(std::move(given));
     if (role == Role::processor)
-      command.note_change(fleet ? "the fleet has been added; expel it, and give the command again"
-                                : "the name is taken, but nobody has its ticket; give the command again");
+      command.note_change("the name is taken, but nobody has its ticket; give the command again");
     ticket.cluster = settings.cluster.port;
     ticket.seeds = lasting_seeds(settings.seed_names, *client.session.locator().known());
     const std::string text = "# A ticket for `wick join`. Keep it private.\n" + toml_text(ticket);
@@ -279,8 +280,8 @@ Result<void> join_command(Command& command) {
   if (!rekeyed) WICK_TRY(check_cluster(command.folder(), ticket));
   const ClusterAddress cluster{ticket.cluster, WICK_TRY(resolve_seeds(ticket.seeds))};
 
-  return command.on_loop([&]() -> Result<void> {
-    WICK_TRY(join(command, ticket, cluster, arrival));
+  return with_setup_note(command, ticket.name, ticket.role, [&](const SetupNote& note) -> Result<void> {
+    WICK_TRY(join(command, ticket, cluster, arrival, note));
     return start_and_report(command, arrival, ticket.name, ticket.fleet.has_value());
   });
 }

@@ -47,6 +47,10 @@ Result<void> Handout::begin() {
   return {};
 }
 
+void Handout::note_failure(const Error& error) {
+  is_begun_ &= error.code == Code::outcome_unknown || (is_second_try_ && error.code != Code::exists);
+}
+
 Result<void> Handout::finish(std::string_view contents) {
   WICK_TRY(replace_file(path_, contents, Access::owner));
   ::unlink(note_of(path_).c_str());

@@ -1,6 +1,6 @@
-// A private file for a secret that the servers give out only once: a login or a ticket. A note beside it
+// A private file for an account's secret: a login or a ticket. A note beside it
 // shows beforehand that the file can be written. It stays until the file is there, and so tells a second try
-// that the account which it finds is the first try's, whose secret nobody has.
+// that the account which it finds may be the first try's, so that it asks for the same secret again.
 #pragma once
 
 #include <string>
@@ -21,9 +21,9 @@ class Handout {
   // Whether an earlier try with this purpose may have made the account.
   bool is_second_try() const { return is_second_try_; }
 
-  // Call it before the account is asked for, and `call_off` if that surely made none.
+  // Call it before the account is asked for, and `note_failure` if that fails.
   Result<void> begin();
-  void call_off() { is_begun_ = false; }
+  void note_failure(const Error& error);
   Result<void> finish(std::string_view contents);
 
  private:

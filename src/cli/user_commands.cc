@@ -130,20 +130,16 @@ Result<PresentRoot> present_root(Command& command, const Client& client, const p
   return PresentRoot{usual.capability, root_at(usual)};
 }
 
-Result<void> renew(Command& command, const Client& client, const NewLogin& wanted, Handout& handout,
-                   const proto::Account& user) {
-  if (is_administrator(user))
-    return fail(Code::denied, "an administrator's passes are replaced with `wick cap revoke`");
-  const PresentRoot present = WICK_TRY(present_root(command, client, user));
-  const Capability& root = present.capability;
-  if (wanted.file)
-    WICK_TRY(require_nothing_to_lose(wanted.path(), [&] { return Result<uint64_t>(root.object); }));
-  const proto::Account renewed =
-      WICK_TRY(WICK_TRY(Admin::of(client)).renew_account(wanted.name, present.to_record));
-  command.note_change("the old login has ended; give the command again for a new one");
-  WICK_TRY(handout.finish(wanted.text_of(client, {root, WICK_TRY(Capability::from_wire(renewed.passes(0))),
-                                                  WICK_TRY(Capability::from_wire(renewed.passes(1)))})));
-  return wanted.report();
+// As in a removal, a root is spared if it was a link, or is another user's too.
+Result<Capability> revoke_root(const Client& client, const std::string& name, const Capability& root) {
+  for (const proto::Account& each : WICK_TRY(WICK_TRY(Admin::of(client)).accounts())) {
+    if (each.name() == name ? each.root().own() : each.root().directory() != root.object) continue;
+    print_error("this user's root is shared, so it has not been revoked");
+    return root;
+  }
+  const Capability pass = WICK_TRY(admin_pass_of(client));
+  WICK_TRY(revoke_at_home(client.session, pass, root, client.deadline()));
+  return present_capability(client.session, pass, root.object, client.deadline());
 }
 
 }  // namespace
@@ -154,11 +150,10 @@ Result<void> user_add_command(Command& command) {
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
     const Result<proto::Account> earlier = find_user(admin, wanted.name);
-    if (earlier && handout.is_second_try()) return renew(command, client, wanted, handout, *earlier);
-    if (earlier)
+    if (earlier && !handout.is_second_try())
       return fail(Code::exists,
                   "there is already an account of that name; `wick user renew` gives it a new login");
-    if (earlier.error().code != Code::not_found) return fail(earlier.error());
+    if (!earlier && earlier.error().code != Code::not_found) return fail(earlier.error());
     const auto own_root = [&]() -> Result<uint64_t> {
       const Result<Entry> root = Names(client).lookup(usual_root(client, wanted.name));
       if (!root && is_outage(root.error())) return fail(root.error());
@@ -168,8 +163,9 @@ Result<void> user_add_command(Command& command) {
     const Entry root = WICK_TRY(working_root(command, client, wanted.name));
     WICK_TRY(handout.begin());
     const auto passes =
-        admin.add_account(wanted.name, {ObjectKind::file_pass, ObjectKind::run_pass}, root_at(root));
-    if (!passes && passes.error().code != Code::outcome_unknown) handout.call_off();
+        admin.repeating(handout.is_second_try())
+            .add_account(wanted.name, {ObjectKind::file_pass, ObjectKind::run_pass}, root_at(root));
+    if (!passes) handout.note_failure(passes.error());
     if (!passes) return fail(passes.error());
     command.note_change("the user has been added, but has no login; give the command again to finish");
     // Adding the account has waited for the root's revocation, if its last user has only just been removed.
@@ -185,11 +181,25 @@ Result<void> user_add_command(Command& command) {
 }
 
 Result<void> user_renew_command(Command& command) {
+  bool keep_jobs = false;
+  command.flag("--keep-jobs", keep_jobs, "for a login that has not leaked: spare its jobs, and its root");
   NewLogin wanted(command);
   Handout handout = WICK_TRY(wanted.prepare());
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
-    return renew(command, client, wanted, handout, WICK_TRY(find_user(admin, wanted.name)));
+    const proto::Account user = WICK_TRY(find_user(admin, wanted.name));
+    if (is_administrator(user))
+      return fail(Code::denied, "an administrator's passes are replaced with `wick cap revoke`");
+    const PresentRoot present = WICK_TRY(present_root(command, client, user));
+    Capability root = present.capability;
+    if (wanted.file)
+      WICK_TRY(require_nothing_to_lose(wanted.path(), [&] { return Result<uint64_t>(root.object); }));
+    const auto passes = WICK_TRY(admin.renew_account(
+        wanted.name, keep_jobs ? Admin::OldJobs::go_on : Admin::OldJobs::end, present.to_record));
+    command.note_change("the old login has ended; give the command again for a new one");
+    if (!keep_jobs) root = WICK_TRY(revoke_root(client, wanted.name, root));
+    WICK_TRY(handout.finish(wanted.text_of(client, {root, passes.at(0), passes.at(1)})));
+    return wanted.report();
   });
 }
 

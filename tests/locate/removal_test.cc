@@ -78,7 +78,7 @@ TEST(Renewal, FreesTheOldLoginsLocks) {
     FileLock wanted(other, 77, proto::LockRequest::FLOCK, {});
     ASSERT_FALSE(must(held.lock(1, kAll, false)));
     ASSERT_TRUE(must(wanted.lock(1, kAll, false)));
-    must(must(Admin::of(cluster.client())).renew_account("artist"));
+    must(must(Admin::of(cluster.client())).renew_account("artist", Admin::OldJobs::go_on));
     EXPECT_FALSE(must(wanted.lock(1, kAll, false)));
   });
 }
@@ -103,7 +103,7 @@ TEST(Renewal, WaitsForTheOldLoginsChanges) {
     });
     cluster.loop().sleep_for(100ms);
     ASSERT_FALSE(ended);
-    must(must(Admin::of(admin)).renew_account("artist"));
+    must(must(Admin::of(admin)).renew_account("artist", Admin::OldJobs::go_on));
     cluster.loop().sleep_for(10ms);
     EXPECT_TRUE(ended);
   });
@@ -302,7 +302,7 @@ TEST(Removal, AJobsPassOutlivesItsLoginButCannotBecomeOne) {
     User user(cluster, cluster.login().root);
     Kernel& kernel = cluster.client().session.kernel();
     const Capability pass = job_pass(cluster.keys(), user.client.login.run_pass);
-    must(must(Admin::of(cluster.client())).renew_account("artist"));
+    must(must(Admin::of(cluster.client())).renew_account("artist", Admin::OldJobs::go_on));
     EXPECT_CODE(object::info(kernel, user.client.login.run_pass, kNever), Code::bad_capability);
     EXPECT_OK(object::info(kernel, pass, kNever));
     EXPECT_CODE(object::restrict(kernel, pass, kAllRights, kNever), Code::bad_capability);

@@ -1,84 +1,35 @@
 """A command that is cut off anywhere says truly what it has done, and a second try finishes the job."""
 
 import itertools
-import json
 import os
-import signal
-import subprocess
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from cluster import ClusterTest, known_bug
+from cuts import CutTest
 
 import wick
 
-AT_ONCE = 8
-SENDS = "sendto,sendmsg,sendmmsg"
-# From its Nth packet on the command is unheard, or deaf; or it dies there; or its disk fails.
-CUTS = {"mute": f"{SENDS}:error=ENOBUFS", "deaf": "recvmmsg:error=EAGAIN", "dead": f"{SENDS}:signal=KILL",
-        "full": "fsync:error=ENOSPC"}
 
-
-class Cuts(ClusterTest):
-    def cut(self, how, count, words):
-        """What the command claims to have done: "all", "nothing" or "some"."""
-        trace = ["strace", "-fqo", "/dev/null", "-e", f"inject={CUTS[how]}:when={count}+"]
-        timeout = {"dead": 30, "full": 30}.get(how, 0.5 + count / 20)
-        with self.cluster.start("--json", *words, "--timeout", timeout, wrapper=trace, stdout=subprocess.PIPE,
-                                stderr=subprocess.PIPE, env={"ASAN_OPTIONS": "detect_leaks=0"}) as command:
-            out, err = command.communicate(timeout=120)
-        self.assertIn(command.returncode, (0, 1, 123, -signal.SIGKILL), err)
-        if command.returncode == 1 and json.loads(out)["error"] != "incomplete":
-            return "nothing"
-        return "some" if command.returncode else "all"
-
-    def cut_everywhere(self, prepare, look, check_done):
-        """Each of the three is given a name that no other trial has. `prepare` gives the command."""
-        def trial(how, count):
-            name = f"{how}{count}-{os.urandom(3).hex()}"
-            words = prepare(name)
-            before = look(name)
-            claim = self.cut(how, count, words)
-            if claim == "nothing":
-                self.assertEqual(look(name), before, name)
-            if claim != "all":
-                self.cluster.run(*words, status=None)  # The first may have got as far as its file.
-            check_done(name)
-            return claim
-
-        claims = set()
-        with ThreadPoolExecutor(AT_ONCE) as pool:
-            for how in CUTS:
-                for first in itertools.count(1, AT_ONCE):
-                    last = list(pool.map(trial, [how] * AT_ONCE, range(first, first + AT_ONCE)))
-                    claims.update(last)
-                    if "all" in last:
-                        break
-                    self.assertLess(first, 1000)
-        self.assertEqual(claims, {"nothing", "some", "all"})
-
+class Cuts(CutTest):
     def logs_in(self, login):
         return self.cluster.run("put", "-", "/f", env={"WICK_LOGIN": str(login)}, status=None).returncode == 0
 
     def test_user_add(self):
-        def check_done(name):
-            self.assertTrue(self.logs_in(name))
-            self.assertFalse((self.cluster.scratch / f"{name}.unfinished").exists())
+        def is_done(name):
+            return self.logs_in(name) and not (self.cluster.scratch / f"{name}.unfinished").exists()
 
         self.cluster.run("mkdir", "-p", "/users")
         self.cut_everywhere(
             lambda name: ["user", "add", name, "--login", name],
             lambda name: [name in self.cluster.text(*words) for words in (["user", "list"], ["ls", "users"])],
-            check_done)
+            is_done)
 
     def test_user_renew(self):
         def prepare(name):
             self.cluster.run("user", "add", name, "--login", f"old-{name}")
             return ["user", "renew", name, "--login", name]
 
-        self.cut_everywhere(prepare, lambda name: self.logs_in(f"old-{name}"),
-                            lambda name: self.assertTrue(self.logs_in(name)))
+        self.cut_everywhere(prepare, lambda name: self.logs_in(f"old-{name}"), self.logs_in)
 
     def test_ticket(self):
         def is_free(name):
@@ -87,7 +38,7 @@ class Cuts(ClusterTest):
 
         self.cut_everywhere(
             lambda name: ["ticket", "processor", name, name], is_free,
-            lambda name: self.assertIn("pool_pass", (self.cluster.scratch / name).read_text()))
+            lambda name: "pool_pass" in (self.cluster.scratch / name).read_text())
 
     def test_no_try_takes_over_an_account_that_was_there_before(self):
         login = self.cluster.text("user", "add", "ann")
@@ -100,22 +51,38 @@ class Cuts(ClusterTest):
                     break
         self.assertTrue(self.logs_in(login))
 
-    @known_bug("a fleet whose ticket was lost must be expelled before it is made again")
-    def test_a_second_try_gives_a_fleet_its_ticket(self):
-        words = ["ticket", "processor", "--fleet", "lost", "lost"]
-        for count in itertools.count(1):
-            if self.cut("full", count, words) != "nothing":
-                break
-        self.cluster.run(*words)
+    def test_a_note_that_was_left_ends_no_login(self):
+        for user in ("bob", "cat"):
+            words = ["user", "add", user, "--login", f"{user}.cut"]
+            for count in itertools.count(1):
+                self.cut("crash", count, words)
+                if "finishes" in (self.cluster.scratch / f"{user}.cut.unfinished").read_text():
+                    break
+            login = self.cluster.text("user", "add", user)
+            if user == "cat":
+                self.cluster.run("user", "renew", user)
+            self.cluster.run(*words, status=None)
+            self.assertTrue(self.logs_in(login))
 
-    @known_bug("a join that has used up its ticket needs a new one")
-    def test_a_second_try_finishes_a_join(self):
-        self.cluster.run("ticket", "processor", "late", "late.ticket")
-        words = ["join", "late.ticket", "--no-start", "--address", "127.0.9.78:17178", "--dir", "late"]
-        for count in itertools.count(1):
-            if self.cut("full", count, words) != "nothing":
-                break
-        self.cluster.run(*words)
+    def test_fleet_ticket(self):
+        def is_free(name):
+            free = self.cluster.run("ticket", "processor", "--fleet", name, "-", status=None).returncode == 0
+            return free and self.cluster.run("node", "expel", "--fleet", name).returncode == 0
+
+        self.cut_everywhere(
+            lambda name: ["ticket", "processor", "--fleet", name, name], is_free,
+            lambda name: "pool_pass" in (self.cluster.scratch / name).read_text())
+
+    def test_user_remove(self):
+        roots = {}
+
+        def prepare(name):
+            self.cluster.run("user", "add", name, "--login", name)
+            roots[name] = self.cluster.text("cap", "show", f"/users/{name}")
+            return ["user", "remove", name]
+
+        self.cut_everywhere(prepare, lambda name: (
+            self.logs_in(name), self.cluster.run("ls", roots[name], status=None).returncode))
 
     def test_server_groups(self):
         def groups():

@@ -31,15 +31,30 @@ class Fleets(MachinesTest):
         self.assertIn("expelled", self.new_cluster().error("join", ticket, "--address", self.next_address()))
         self.assertIn("no fleet", self.first.error("node", "expel", "--fleet", "blades"))
 
-    @known_bug("an expelled machine of a fleet can join under another name")
-    def test_an_expelled_machine_cannot_take_another_name(self):
-        ticket, address = self.first.scratch / "fleet.ticket", self.next_address()
+    def join_with_one_expelled(self):
+        ticket = self.first.scratch / "fleet.ticket"
         self.first.run("ticket", "processor", "--fleet", "blades", ticket)
-        join = ("join", ticket, "--address", address, "--no-start", "--name")
-        self.new_cluster().run(*join, "blade")
+
+        def join(name, address, status=0):
+            words = ("join", ticket, "--address", address, "--no-start", "--name", name)
+            return self.new_cluster().run(*words, status=status).stderr
+
+        join("known", self.next_address())
+        join("blade", expelled := self.next_address())
         self.first.run("node", "expel", "blade")
-        self.assertIn("expelled", self.new_cluster().error(*join, "blade"))
-        self.new_cluster().error(*join, "other")
+        return join, expelled
+
+    def test_an_expelled_machine_cannot_take_another_name(self):
+        join, expelled = self.join_with_one_expelled()
+        self.assertIn(b"expelled", join("blade", self.next_address(), status=1))
+        self.assertIn(b"expelled", join("other", expelled, status=1))
+        join("known", expelled)
+        join("new", self.next_address())
+
+    @known_bug("an expelled machine of a fleet can join with another name and address")
+    def test_an_expelled_machine_cannot_pass_for_a_new_one(self):
+        join, _ = self.join_with_one_expelled()
+        join("other", self.next_address(), status=1)
 
     def test_of_two_machines_that_found_a_name_free_only_one_succeeds(self):
         ticket = self.first.scratch / "fleet.ticket"

@@ -1,8 +1,10 @@
-"""`wick user renew` ends a login, but not the work that was queued with it."""
+"""`wick user renew` ends a login, and unless told otherwise its jobs and its root."""
 
+import os
 import shutil
 import tomllib
 from pathlib import Path
+from unittest import mock
 
 from cluster import ClusterTest, eventually, known_bug
 
@@ -31,7 +33,7 @@ class RenewedLogins(ClusterTest):
         running = self.start_work(leaked)
         queued = cluster.text("submit", "--after", running, "--", "cp", "done", "later", env=leaked)
         for _ in range(2):
-            self.assertEqual(cluster.json("user", "renew", "ann")["login"], ann["WICK_LOGIN"])
+            self.assertEqual(cluster.json("user", "renew", "--keep-jobs", "ann")["login"], ann["WICK_LOGIN"])
         for words in (["ls"], ["put", "-", "/late"], ["kill", running], ["jobs"], ["submit", "--", "true"],
                       ["segment", "create", "p0", "1K"]):
             self.assertIn("not valid", cluster.run(*words, env=leaked, status=None).stderr.decode())
@@ -41,18 +43,41 @@ class RenewedLogins(ClusterTest):
         cluster.run("wait", queued, env=ann)
         self.assertEqual(cluster.run("cat", "/later", env=ann).stdout, content)
 
-    @known_bug("a renewal leaves the jobs that were queued with the leaked login")
-    def test_a_thiefs_job_ends(self) -> None:
+    def test_a_thiefs_jobs_and_root_end(self) -> None:
+        cluster = self.cluster
         hal, leaked = self.add("hal")
-        self.addCleanup(self.cluster.run, "kill", self.start_work(leaked), status=None)
-        self.cluster.run("user", "renew", "hal")
-        self.assertNotEqual(self.cluster.json("jobs", env=hal)["jobs"][0]["state"], "running")
+        self.start_work(leaked)
+        cluster.run("submit", "--paused", "--", "true", env=leaked)
+        root = cluster.text("cap", "show", "/", env=leaked)
+        with mock.patch.dict(os.environ, PATH=cluster.env["PATH"]):
+            wick.renew_user("hal", dir=cluster.dir, keep_jobs=True)
+        cluster.run("ls", root)
+        cluster.run("user", "renew", "hal")
+        self.assertEqual([job["state"] for job in cluster.json("jobs", env=hal)["jobs"]], ["killed"] * 2)
+        cluster.error("ls", root)
+        self.assertEqual(cluster.text("run", "--", "cat", "/wick/began", env=hal), "1")
+        self.assertEqual(cluster.text("cat", "/users/hal/began"), "1")
+
+    def test_a_root_that_another_user_has_too_is_spared(self) -> None:
+        self.add("ivy")
+        self.cluster.run("ln", "/users/ivy", "/users/joe")
+        joe, _ = self.add("joe")
+        self.assertIn(b"not been revoked", self.cluster.run("user", "renew", "ivy").stderr)
+        self.cluster.run("ls", env=joe)
+
+    @known_bug("a capability that was noted below a revoked directory goes on working")
+    def test_what_a_thief_has_noted_below_the_root_ends(self) -> None:
+        _, leaked = self.add("kim")
+        self.cluster.run("mkdir", "/shots", env=leaked)
+        noted = self.cluster.text("cap", "show", "/shots", env=leaked)
+        self.cluster.run("user", "renew", "kim")
+        self.cluster.error("ls", noted)
 
     def test_revoking_the_new_run_pass_still_ends_them(self) -> None:
         cluster = self.cluster
         bob, _ = self.add("bob")
         job = self.start_work(bob)
-        cluster.run("user", "renew", "bob")
+        cluster.run("user", "renew", "--keep-jobs", "bob")
         cluster.run("cap", "revoke", tomllib.loads(Path(bob["WICK_LOGIN"]).read_text())["run_pass"])
         self.assertNotEqual(cluster.run("wait", job, status=None).returncode, 0)
 

@@ -63,7 +63,8 @@ class Serving(WebTest):
 
     def test_it_refuses_to_listen_beyond_loopback(self) -> None:
         for address in ("0.0.0.0", "0", "::"):
-            self.assertIn("plain HTTP", self.cluster.error("web", "--listen", address, "--port", self.web.port))
+            refusal = self.cluster.error("web", "--listen", address, "--port", self.web.port)
+            self.assertIn("plain HTTP", refusal)
         self.assertEqual(self.serve(self.cluster, "--listen", "localhost").get("/api/state").status, 200)
 
     def test_it_listens_on_loopback_and_knows_its_names(self) -> None:

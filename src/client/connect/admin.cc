@@ -17,6 +17,13 @@ proto::AccountRequest account_named(std::string_view name) {
   return request;
 }
 
+Result<std::vector<Capability>> passes_of(const proto::Account& account, int count) {
+  if (account.passes_size() != count) return fail(Code::corrupt, "the reply is malformed");
+  std::vector<Capability> passes;
+  for (const std::string& pass : account.passes()) passes.push_back(WICK_TRY(Capability::from_wire(pass)));
+  return passes;
+}
+
 }  // namespace
 
 Result<Capability> admin_pass_of(const Client& client) {
@@ -49,11 +56,15 @@ Result<std::vector<Capability>> Admin::add_account(std::string_view name,
   proto::AccountRequest request = account_named(name);
   *request.mutable_root() = root;
   for (const ObjectKind kind : kinds) request.add_kinds(static_cast<uint32_t>(kind));
-  const auto account =
-      WICK_TRY(proto::LocateStub(session_.kernel()).add_account(pass_, request, {deadline()}));
-  std::vector<Capability> passes;
-  for (const std::string& pass : account.passes()) passes.push_back(WICK_TRY(Capability::from_wire(pass)));
-  return passes;
+  return add(request);
+}
+
+Result<std::vector<Capability>> Admin::add(const proto::AccountRequest& request) {
+  const proto::LocateStub locate(session_.kernel());
+  Result<proto::Account> account = locate.add_account(pass_, request, {deadline()});
+  if (is_second_try_ && !account && account.error().code == Code::exists)
+    account = locate.repeat_account(pass_, request, {deadline()});
+  return passes_of(WICK_TRY(std::move(account)), request.kinds_size());
 }
 
 Result<Capability> Admin::add_fleet(const std::string& name, const std::vector<proto::Network>& networks) {
@@ -61,23 +72,29 @@ Result<Capability> Admin::add_fleet(const std::string& name, const std::vector<p
   proto::AccountRequest request = account_named(fleet_account(name));
   request.add_kinds(std::to_underlying(ObjectKind::ticket));
   request.mutable_networks()->Add(networks.begin(), networks.end());
-  const auto account =
-      WICK_TRY(proto::LocateStub(session_.kernel()).add_account(pass_, request, {deadline()}));
-  if (account.passes_size() != 1) return fail(Code::corrupt, "the reply is malformed");
-  return Capability::from_wire(account.passes(0));
+  return WICK_TRY(add(request)).front();
 }
 
-Result<proto::Account> Admin::renew_account(std::string_view name, const std::optional<proto::Root>& root) {
+Result<std::vector<Capability>> Admin::renew_account(std::string_view name, OldJobs jobs,
+                                                     const std::optional<proto::Root>& root) {
   proto::AccountRequest request = account_named(name);
   if (root) *request.mutable_root() = *root;
   const proto::LocateStub locate(session_.kernel());
-  proto::Account account = WICK_TRY(locate.renew_account(pass_, request, {deadline()}));
-  if (account.passes_size() != 2) return fail(Code::corrupt, "the reply is malformed");
-  if (const auto finished = locate.finish_removals(pass_, {}, {deadline()}); !finished) {
+  auto passes = WICK_TRY(passes_of(WICK_TRY(locate.renew_account(pass_, request, {deadline()})), 2));
+  const auto finish = [&]() -> Result<void> {
+    if (jobs == OldJobs::go_on) {
+      WICK_TRY(locate.finish_removals(pass_, {}, {deadline()}));
+      return {};
+    }
+    // Revoking a pass also ends the jobs of all those that it has replaced.
+    for (Capability& pass : passes) pass = WICK_TRY(object::revoke(session_.kernel(), pass, deadline()));
+    return finish_removals();
+  };
+  if (const Result<void> finished = finish(); !finished) {
     return fail(Code::outcome_unknown, "not every server has shut the old login out yet (" +
                                            finished.error().message + "); give the command again");
   }
-  return account;
+  return passes;
 }
 
 Result<void> Admin::remove_account(std::string_view name, bool spares_root) {

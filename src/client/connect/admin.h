@@ -36,16 +36,23 @@ class Admin {
   Admin(Session& session, const Capability& pass, Duration timeout)
       : session_(session), pass_(pass), timeout_(timeout) {}
 
+  // For when an earlier try may have added the account. Adding it again then gives the same passes, unless
+  // they have been replaced or used up.
+  Admin& repeating(bool is_second_try) {
+    is_second_try_ = is_second_try;
+    return *this;
+  }
   // One pass for each kind, in that order. `exists` if the name is taken.
   Result<std::vector<Capability>> add_account(std::string_view name, const std::vector<ObjectKind>& kinds,
                                               const proto::Root& root = {});
   // Gives a ticket that admits any number of processors from these networks. Removing the fleet's account
   // removes theirs.
   Result<Capability> add_fleet(const std::string& name, const std::vector<proto::Network>& networks);
-  // Gives a user a new file pass and run pass. Once it returns, the old ones admit no call, but their jobs go
-  // on. Give the new login's root if it is not the one on record.
-  Result<proto::Account> renew_account(std::string_view name,
-                                       const std::optional<proto::Root>& root = std::nullopt);
+  // Gives a user a new file pass and run pass. Once it returns, the old ones admit no call. Give the new
+  // login's root if it is not the one on record.
+  enum class OldJobs : uint8_t { end, go_on };
+  Result<std::vector<Capability>> renew_account(std::string_view name, OldJobs jobs,
+                                                const std::optional<proto::Root>& root = std::nullopt);
   // Once it returns, the account can use no capability or cache, its jobs have ended, and its own root has
   // been revoked.
   Result<void> remove_account(std::string_view name, bool spares_root = false);
@@ -69,10 +76,12 @@ class Admin {
 
  private:
   Instant deadline() const { return session_.loop().now() + timeout_; }
+  Result<std::vector<Capability>> add(const proto::AccountRequest& request);
 
   Session& session_;
   Capability pass_;
   Duration timeout_;
+  bool is_second_try_ = false;
 };
 
 }  // namespace wick

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "client/names/after_change.h"
 #include "platform/linux/descriptor.h"
 #include "wick/threads.h"
 
@@ -39,10 +40,14 @@ Result<void> replace_file(const Path& path, std::string_view contents, Access ac
   // A short write sets no errno, and means that the disk is full.
   errno = ENOSPC;
   const bool done = ::write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
-                    ::fchmod(file.get(), std::to_underlying(access)) == 0 && ::fsync(file.get()) == 0 &&
-                    ::rename(temporary.c_str(), path.c_str()) == 0;
+                    ::fchmod(file.get(), std::to_underlying(access)) == 0 && ::fsync(file.get()) == 0;
   if (!done) return system_error("cannot write " + path.string());
-  return sync_folder_of(path);
+  return rename_durably(temporary, path);
+}
+
+Result<void> rename_durably(const Path& from, const Path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return system_error("cannot write " + to.string());
+  return after_change(sync_folder_of(to), to.string() + " has been written, but may not be on the disk");
 }
 
 bool is_present(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }

@@ -17,6 +17,14 @@ Result<Capability> present_capability(Session& session, const Capability& pass, 
       WICK_TRY(proto::CustodyStub(session.kernel()).present(pass, request, via)).capability());
 }
 
+Result<void> revoke_at_home(Session& session, const Capability& pass, const Capability& directory,
+                            Instant deadline) {
+  proto::HomeRevocation request;
+  request.set_directory(directory.wire());
+  WICK_TRY(proto::CustodyStub(session.kernel()).revoke_at_home(pass, request, {deadline, directory.port}));
+  return {};
+}
+
 Result<Capability> recover_capability(const Client& administrator, const Folder& folder,
                                       const Target& target) {
   const Capability pass = WICK_TRY(admin_pass_of(administrator));

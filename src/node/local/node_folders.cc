@@ -223,9 +223,7 @@ Result<void> found_cluster(LinuxLoop& loop, const Folder& folder, std::span<Node
   const LoginFile login{cluster.port, seed_texts(cluster.seeds), founder_login(keys)};
   WICK_TRY(replace_file(folder.login(), login_text(login), Access::owner));
   WICK_TRY(remember_servers(folder, cluster.seeds));
-  if (::rename(unfinished_settings(folder).c_str(), folder.settings().c_str()) != 0)
-    return system_error("cannot write " + folder.settings().string());
-  return sync_folder_of(folder.settings());
+  return rename_durably(unfinished_settings(folder), folder.settings());
 }
 
 Result<std::unique_ptr<Disk>> open_data(LinuxLoop& loop, const Folder& folder, const std::string& name) {

@@ -181,6 +181,39 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   return account;
 }
 
+Result<proto::Account> repeat_account(View& view, const ClusterKeys& keys,
+                                      const proto::AccountRequest& request) {
+  const uint64_t number = WICK_TRY(account_number(view, request.name()));
+  const AccountRecord record = load_account(view, number).value_or(AccountRecord());
+  const auto another = fail(Code::exists, "there is already an account of that name");
+  const auto text = &proto::Network::SerializeAsString;
+  if (record.fleet() != 0 || record.root().directory() != request.root().directory() ||
+      !std::ranges::equal(record.networks(), request.networks(), {}, text, text))
+    return another;
+  proto::Account account = describe(number, record);
+  for (const uint32_t kind : request.kinds()) {
+    const uint64_t pass = object_number(kLocateGroup, static_cast<ObjectKind>(kind), number);
+    const Result<uint64_t> generation = pass_generation(view, pass);
+    if (!generation || !is_first_generation(*generation)) return another;
+    account.add_passes(keys.make(pass, *generation).wire());
+  }
+  return account;
+}
+
+// A lost exchange may have given the first generation to another machine.
+Capability redeem(Transaction& transaction, const ClusterKeys& keys, const Command& command) {
+  const uint64_t account = sequence_of(command.pass());
+  const uint64_t pool_pass = object_number(kLocateGroup, ObjectKind::pool_pass, account);
+  set_pass_generation(transaction, command.pass(), std::nullopt);
+  set_pass_generation(transaction, pool_pass, command.skipped());
+  if (!command.joiner().empty()) {
+    AccountRecord record = load_account(transaction, account).value_or(AccountRecord());
+    record.set_joiner(command.joiner());
+    store_account(transaction, account, record);
+  }
+  return keys.make(pool_pass, command.skipped());
+}
+
 Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root) {
   const uint64_t number = WICK_TRY(account_number(transaction, name));
   const AccountRecord record = load_account(transaction, number).value_or(AccountRecord());
@@ -234,6 +267,7 @@ Result<void> adopt_root(Transaction& transaction, const proto::Account& account)
 void set_pass_generation(Transaction& transaction, uint64_t pass, std::optional<uint64_t> generation) {
   AccountRecord record = load_account(transaction, sequence_of(pass)).value_or(AccountRecord());
   record.set_passes(slot_of(kind_of(pass)), generation ? *generation + 1 : 0);
+  record.clear_joiner();
   auto& replaced = *record.mutable_replaced();
   replaced.erase(std::ranges::remove(replaced, pass, &proto::PassGeneration::pass).begin(), replaced.end());
   store_account(transaction, sequence_of(pass), record);

@@ -20,6 +20,7 @@ std::string member_key(uint64_t fleet, const std::string& account) {
   return "e" + big_endian(fleet) + account;
 }
 std::string ban_key(uint64_t fleet, const std::string& account) { return "y" + big_endian(fleet) + account; }
+std::string ban_key(uint64_t fleet, uint32_t ip) { return "z" + big_endian(fleet) + big_endian(ip); }
 std::string removed_key(uint64_t fleet) { return "x" + big_endian(fleet); }
 
 AccountRecord record_of(View& view, uint64_t account) {
@@ -45,6 +46,13 @@ Result<uint64_t> check_admission(View& view, uint64_t fleet, const Command::Admi
     return fail(Code::denied, fmt::format("{} has been expelled from this fleet, and needs another ticket",
                                           machine.name()));
   const uint64_t account = account_number(view, processor_account(machine.name())).value_or(0);
+  // A machine that the fleet knows may have been given that address since.
+  if (account == 0 && view.get(ban_key(fleet, machine.ip())))
+    return fail(
+        Code::denied,
+        fmt::format(
+            "a machine at {} has been expelled from this fleet, so a new name there needs another ticket",
+            Address{machine.ip()}.ip_text()));
   const proto::ClusterMap map = roster(view);
   const auto has_name = [&](const proto::ServerRecord& server) {
     return server.name() == machine.name() && server.state() != proto::ServerRecord::GONE;
@@ -75,6 +83,11 @@ Result<Capability> admit(Transaction& transaction, const ClusterKeys& keys, uint
     whole.set_members(whole.members() + 1);
     store_account(transaction, fleet, whole);
   }
+  if (is_open(Gate::fleet_bans, transaction.version())) {
+    AccountRecord member = record_of(transaction, account);
+    member.set_ip(machine.ip());
+    store_account(transaction, account, member);
+  }
   const uint64_t pass = object_number(kLocateGroup, ObjectKind::pool_pass, account);
   return keys.make(pass, WICK_TRY(pass_generation(transaction, pass)));
 }
@@ -97,6 +110,7 @@ void leave_fleet(Transaction& transaction, uint64_t account, const AccountRecord
   if (std::optional<AccountRecord> fleet = load_account(transaction, record.fleet())) {
     if (is_open(Gate::fleet_bans, transaction.version()))
       transaction.put(ban_key(record.fleet(), record.name()), {});
+    if (record.ip() != 0) transaction.put(ban_key(record.fleet(), record.ip()), {});
     fleet->set_members(fleet->members() - 1);
     store_account(transaction, record.fleet(), *fleet);
   }

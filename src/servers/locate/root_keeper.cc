@@ -2,7 +2,6 @@
 
 #include "client/connect/admin.h"
 #include "client/names/custody.h"
-#include "protocol/custody.wick.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -41,11 +40,8 @@ Result<void> revoke(const ServerContext& context, uint64_t root) {
         return is_abandoned(view, root);
       })))
     return {};
-  proto::HomeRevocation request;
-  request.set_directory(capability->wire());
-  const Via via{context.loop().now() + kPatience, capability->port};
-  WICK_TRY(proto::CustodyStub(context.kernel()).revoke_at_home(context.keys.server_pass(), request, via));
-  return {};
+  return revoke_at_home(context.session, context.keys.server_pass(), *capability,
+                        context.loop().now() + kPatience);
 }
 
 }  // namespace

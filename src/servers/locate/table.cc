@@ -46,13 +46,8 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
     case Command::kRootRevoked:
       note_root_revoked(transaction, command.root_revoked());
       return "";
-    case Command::kRedeem: {
-      // A lost exchange may have given the first generation to another machine.
-      const uint64_t pool_pass = object_number(kLocateGroup, ObjectKind::pool_pass, sequence_of(pass));
-      set_pass_generation(transaction, pass, std::nullopt);
-      set_pass_generation(transaction, pool_pass, command.skipped());
-      return granted(keys_.make(pool_pass, command.skipped()));
-    }
+    case Command::kRedeem:
+      return granted(redeem(transaction, keys_, command));
     case Command::kAdmit:
       return granted(WICK_TRY(admit(transaction, keys_, sequence_of(pass), command.admit())));
     case Command::kDisband:

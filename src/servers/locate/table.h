@@ -11,6 +11,7 @@
 //   e FLEET NAME        empty: the fleet's ticket admitted the account of that name
 //   x FLEET             empty: a removed fleet whose members are still to be removed
 //   y FLEET NAME        empty: the account of that name has been expelled from the fleet
+//   z FLEET IP          empty: so has a machine at that address
 //   f GROUP             the Founders of a group that is not open yet
 //   c                   the last account number
 #pragma once
@@ -57,6 +58,10 @@ proto::AccountList accounts_after(View& view, std::string_view name);
 std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last);
 Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& keys,
                                    const proto::AccountRequest& request);
+Result<proto::Account> repeat_account(View& view, const ClusterKeys& keys,
+                                      const proto::AccountRequest& request);
+// Ends the ticket, and gives its account's pool pass.
+Capability redeem(Transaction& transaction, const ClusterKeys& keys, const Command& command);
 Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root);
 Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys& keys,
                                      const Command::Renew& command);

@@ -22,10 +22,16 @@ constexpr uint32_t kGenerationsPerPage = 4096;
 constexpr size_t kMaxNodeName = 255;
 constexpr Duration kRemovalRetryPause = 200ms;
 constexpr Duration kPoolPatience = 5s;
+constexpr uint64_t kUsedTicket = UINT64_MAX;  // No pass has this generation.
 
 Result<void> require_admin(const Call& call) {
   if (kind_of(call.object()) == ObjectKind::admin_pass) return {};
   return fail(Code::denied, "this needs an administrator's login");
+}
+
+// Empty unless the ticket has been used, by a join that may be repeated.
+Result<std::string> joiner_with(View& view, uint64_t ticket) {
+  return load_account(view, sequence_of(ticket)).value_or(AccountRecord()).joiner();
 }
 
 }  // namespace
@@ -54,6 +60,12 @@ Result<void> TableService::verify(Call& call) {
   if (kind == ObjectKind::ticket && call.operation != kRedeemCall)
     return fail(Code::bad_capability, "a ticket is no pass, and is good only for joining");
   Result<void> verdict = LocateService::verify(call);
+  // `redeem` compares a used ticket with the one that was used.
+  if (!verdict && kind == ObjectKind::ticket &&
+      !WICK_TRY(group_.query([&](View& view) { return joiner_with(view, call.object()); })).empty()) {
+    call.generation = kUsedTicket;
+    return {};
+  }
   // Restricting a job's pass would give its login's.
   if (verdict || verdict.error().code != Code::bad_capability || call.operation == kRestrictOperation ||
       (kind != ObjectKind::file_pass && kind != ObjectKind::run_pass))
@@ -197,6 +209,11 @@ Result<proto::Account> TableService::add_account(Call& call, const proto::Accoun
   Command command;
   *command.mutable_add_account() = request;
   return commit<proto::Account>(call, command);
+}
+
+Result<proto::Account> TableService::repeat_account(Call& call, const proto::AccountRequest& request) {
+  WICK_TRY(require_admin(call));
+  return group_.query([&](View& view) { return locate::repeat_account(view, context_.keys, request); });
 }
 
 Result<proto::Account> TableService::remove_account(Call& call, const proto::AccountRequest& request) {
@@ -347,13 +364,28 @@ Result<proto::Granted> TableService::admit_to_fleet(Call& call, const std::strin
   return commit<proto::Granted>(call, command);
 }
 
+Result<proto::Granted> TableService::repeat_redemption(uint64_t ticket, const std::string& joiner) {
+  return group_.query([&](View& view) -> Result<proto::Granted> {
+    if (joiner_with(view, ticket) != joiner) return fail(Code::bad_capability, "the ticket has been used");
+    const uint64_t pass = object_number(kLocateGroup, ObjectKind::pool_pass, sequence_of(ticket));
+    proto::Granted granted;
+    granted.set_capability(context_.keys.make(pass, WICK_TRY(pass_generation(view, pass))).wire());
+    return granted;
+  });
+}
+
 Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption& request) {
   if (kind_of(call.object()) == ObjectKind::ticket) {
     if (WICK_TRY(group_.query(
             [&](View& view) -> Result<bool> { return is_fleet(view, sequence_of(call.object())); })))
       return admit_to_fleet(call, request.node_name());
+    const std::string joiner(
+        view_of(context_.keys.derive("join " + call.capability.wire() + request.secret())));
+    if (call.generation == kUsedTicket) return repeat_redemption(call.object(), joiner);
     Command command;
     command.set_redeem(true);
+    if (!request.secret().empty() && is_open(Gate::repeatable_joins, group_.version()))
+      command.set_joiner(joiner);
     command.set_skipped(WICK_TRY(skipped_numbers(group_)));
     return commit<proto::Granted>(call, command);
   }

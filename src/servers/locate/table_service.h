@@ -34,6 +34,7 @@ class TableService final : public proto::LocateService {
   Result<proto::Nothing> set_generation(Call& call, const proto::GenerationChange& change) override;
   Result<proto::GenerationPage> get_generations(Call& call, const proto::GenerationQuery& query) override;
   Result<proto::Account> add_account(Call& call, const proto::AccountRequest& request) override;
+  Result<proto::Account> repeat_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> remove_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> renew_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Nothing> finish_removals(Call& call, const proto::Nothing& request) override;
@@ -53,6 +54,7 @@ class TableService final : public proto::LocateService {
   Result<std::string> proven(const proto::PortProof& proof) const;
   Result<void> require_roster();
   Result<void> check_root(const proto::Root& root);
+  Result<proto::Granted> repeat_redemption(uint64_t ticket, const std::string& joiner);
   Result<proto::Granted> admit_to_fleet(Call& call, const std::string& name);
   Result<void> disband_removed_fleets();
   Result<void> shut_out_removed();
