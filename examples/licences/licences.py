@@ -4,6 +4,7 @@ Call it with `w.call(capability, TAKE, b"holder")`. Every reply is the number of
 Who holds them is kept in a file beside the key, so with both in the name space the service can move.
 """
 
+import fcntl
 import json
 import os
 import sys
@@ -27,7 +28,9 @@ class Counter:
     def handle(self, product: int, rights: str, op: int, holder: bytes) -> bytes:
         if NEEDS[op] not in rights:
             raise PermissionError(f"this needs the right {NEEDS[op]}")
-        with self._lock:
+        with self._lock, self._ledger.with_suffix(".lock").open("a") as turn:
+            # An instance that was paused here may wake after its successor has begun.
+            fcntl.flock(turn, fcntl.LOCK_EX)
             # Read now and not at the start, when an earlier instance may still have been serving.
             products = json.loads(self._ledger.read_text()) if self._ledger.exists() else {}
             holders = products.setdefault(str(product), [])

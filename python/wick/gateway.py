@@ -25,6 +25,8 @@ class _Stream:
         # A fork's child shares the socket, and must not speak for its parent.
         self._owner = os.getpid()
         self._socket = socket.socket(socket.AF_UNIX)
+        # The program may have set a default, and the gateway keeps each call's own timeout.
+        self._socket.settimeout(None)
         self._reader = self._socket.makefile("rb")
         try:
             self._socket.connect(path)
@@ -142,14 +144,20 @@ class JobService:
         # The gateway closes the stream when the port is given up.
         with contextlib.suppress(Error, OutcomeUnknown), contextlib.closing(_Stream(self._gateway)) as stream:
             stream.send(f"handle {self._key}")
-            while (request := stream.receive())[0][0] == "request":
-                stream.send(*self._answer(handler, *request))
+            words, payload = stream.receive()
+            while words[0] == "request":
+                stream.send(*self._answer(handler, words, payload))
+                following = stream.receive()
+                if following[0][0] == "again":
+                    words[-1] = following[0][1]
+                else:
+                    words, payload = following
 
     @staticmethod
     def _answer(handler: Handler, words: list[str], payload: bytes) -> tuple[str, bytes]:
         _, number, rights, op, start_by = words
         if time.clock_gettime_ns(time.CLOCK_BOOTTIME) >= int(start_by):
-            return "late", b""
+            return "late kept", b""
         try:
             return "ok", _checked(handler(int(number), rights.strip("-"), int(op), payload))
         except BaseException as error:

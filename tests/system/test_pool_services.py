@@ -47,6 +47,35 @@ print(service.capability(), flush=True)
 service.serve(handle)
 """
 
+# Operation 1 outlasts the program's default for sockets. Each handler needs longer than a lease to read a large
+# payload.
+SLOW = """
+import socket, time, wick, wick.gateway
+socket.setdefaulttimeout(0.2)
+receive = wick.gateway._Stream.receive
+def slowly(stream):
+    words, payload = receive(stream)
+    time.sleep(2 if len(payload) > 1000 else 0)
+    return words, payload
+wick.gateway._Stream.receive = slowly
+service = wick.Service(wick.connect(), "slow.key")
+print(service.capability(), flush=True)
+service.serve(lambda object, rights, op, payload: time.sleep(op == 1) or b"%d" % len(payload))
+"""
+
+# Each call is held until there is a file with its payload's name, or `all`.
+LINE = """
+import os, time, wick
+service = wick.Service(wick.connect(), "line.key")
+def handle(object, rights, op, payload):
+    os.write(1, payload + b"\\n")
+    while not os.path.exists(payload) and not os.path.exists("all"):
+        time.sleep(0.1)
+    return b""
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
 
 class PoolServices(test_gateway.WithPython):
     shape = {"processors": 2}
@@ -79,3 +108,75 @@ class PoolServices(test_gateway.WithPython):
         self.assertEqual(held.result(), first)
         eventually(lambda: job.tasks()[0].node not in (None, "", first.decode()))
         self.cluster.run("cat", "/software/told")
+
+    def test_a_newer_instance_waits_for_the_handlers_of_the_older(self):
+        program = HOLD.replace("drained.key", "moved.key").replace('"go"', '"moved"')
+        old, service = self.start(program)
+        held = self.enterContext(ThreadPoolExecutor()).submit(self.w.call, service, 1, timeout=120)
+        try:
+            eventually(lambda: b"held" in old.logs())
+            self.start(program.replace('os.environ["WICK_NODE"]', '"new"'))
+
+            def is_unanswered(timeout):
+                try:
+                    self.assertNotEqual(self.w.call(service, 2, timeout=timeout), b"new")
+                except (wick.Error, wick.OutcomeUnknown):
+                    return True
+            eventually(lambda: is_unanswered(1))
+            self.assertTrue(is_unanswered(5))
+        finally:
+            self.w.mkdir("/software/moved")
+        self.assertNotEqual(held.result(), b"new")
+        self.assertEqual(self.w.call(service, 2), b"new")
+
+    def test_a_default_timeout_for_sockets_does_not_end_it(self):
+        job, service = self.start(SLOW)
+        self.assertEqual(self.w.call(service, 1), b"0")
+        self.assertEqual(job.tasks()[0].attempts, 1)
+
+    def test_a_payload_may_take_longer_to_read_than_a_lease_lasts(self):
+        _, service = self.start(SLOW.replace("(0.2)", "(None)"))
+        self.assertEqual(self.w.call(service, 2, bytes(2000)), b"2000")
+
+    def test_waiting_calls_keep_their_order(self):
+        job, service = self.start(LINE)
+        threads = self.enterContext(ThreadPoolExecutor(40))
+        self.addCleanup(self.w.mkdir, "/software/all")
+
+        def started():
+            return job.logs().split()[1:]
+        for number in range(32):
+            threads.submit(self.w.call, service, 1, b"held%d" % number, timeout=120)
+        eventually(lambda: len(started()) == 32)
+        waiting = [b"waiting%d" % number for number in range(6)]
+        for payload in waiting:
+            # A call that has been given up has had ample time to arrive, and so has the one before it.
+            threads.submit(self.w.call, service, 1, payload, timeout=120)
+            with self.assertRaises((wick.Error, wick.OutcomeUnknown)):
+                self.w.call(service, 1, b"abandoned", timeout=0.7)
+        self.w.info(service)  # It follows the cancellations on the same channel.
+        for number in range(len(waiting)):
+            self.w.mkdir(f"/software/held{number}")
+            eventually(lambda: len(started()) > 32 + number)
+        self.assertEqual(started()[32:], waiting)
+
+
+class OneProcessor(test_gateway.WithPython):
+    shape = {"processors": 1}
+    start = PoolServices.start
+
+    def test_a_replaced_instance_ends_although_its_successor_is_busy(self):
+        old, service = self.start(HOLD.replace("op == 1", "False"))
+        self.w.call(service, 2)
+        new, _ = self.start(HOLD)
+
+        def call_until_held():
+            while "go" not in [entry.name for entry in self.w.list("/software")]:
+                self.w.call(service, 1, timeout=120)
+        calling = self.enterContext(ThreadPoolExecutor()).submit(call_until_held)
+        try:
+            eventually(lambda: b"held" in new.logs())
+            self.assertIn("a newer instance", old.wait(30).reason)
+        finally:
+            self.w.mkdir("/software/go")
+        calling.result()

@@ -60,7 +60,11 @@ Error PortTenure::keep() {
   while (true) {
     const Instant sent = loop.now();
     const auto state = locate_.renew(client_.login.run_pass, tenure_, {sent + kPortLease});
-    if (state && (state->predecessors_gone() || loop.now() >= predecessor_ends_)) {
+    awaits_handlers_ |= state && state->predecessor_finishing();
+    // A new leader has not heard from the predecessor yet.
+    if (state ? state->predecessor_finishing() : awaits_handlers_)
+      predecessor_ends_ = loop.now() + kPortLease;
+    if (state && (has_served_ || state->predecessors_gone() || loop.now() >= predecessor_ends_)) {
       has_served_ = true;
       generations_to_skip_ = state->generations_to_skip();
       if (ClockStops::of(loop).ran_since(sent)) lease_ends_ = sent + usable_part(kPortLease);
@@ -70,6 +74,16 @@ Error PortTenure::keep() {
       return state.error();
     }
     loop.sleep_until(sent + (has_served_ ? kPortRenewalPeriod : kAskAboutPredecessorEvery));
+  }
+}
+
+void PortTenure::keep_finishing() {
+  proto::Tenure finishing = tenure_;
+  finishing.set_finishing(true);
+  for (Loop& loop = client_.session.loop();;) {
+    const Instant sent = loop.now();
+    if (has_served_) std::ignore = locate_.renew(client_.login.run_pass, finishing, {sent + kPortLease});
+    loop.sleep_until(sent + kPortRenewalPeriod);
   }
 }
 

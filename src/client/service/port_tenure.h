@@ -1,7 +1,8 @@
 // One instance's hold on a user's port, and the generations that move with the port.
 //
 // Registering raises the port's epoch, and from then on the older instance's renewals are refused. So its
-// lease ends within one lease time, and the newer instance waits that long unless it is released sooner.
+// lease ends within one lease time, and the newer instance waits that long unless it is released sooner. It
+// also waits for as long as the older one says that its handlers are finishing.
 #pragma once
 
 #include <atomic>
@@ -23,6 +24,8 @@ class PortTenure final : public Generations {
   Error keep();
   // Ends the lease here. Safe only on the loop.
   void end() { lease_ends_ = Instant::min(); }
+  // After `end`: keeps a successor waiting.
+  [[noreturn]] void keep_finishing();
   // After `end`: lets a successor start at once.
   void release();
 
@@ -32,6 +35,7 @@ class PortTenure final : public Generations {
     const Instant now = client_.session.loop().now();
     return std::max(now, lease_ends_.load()) - now;
   }
+  bool awaits_handlers() const { return awaits_handlers_ && !has_served_; }
   bool wait_until_held(Instant deadline) {
     return renewed_.wait_for([&] { return held(); }, deadline);
   }
@@ -55,6 +59,7 @@ class PortTenure final : public Generations {
   proto::Tenure tenure_;
   Instant predecessor_ends_ = kNever;
   bool has_served_ = false;
+  bool awaits_handlers_ = false;  // A predecessor has been heard finishing.
   uint64_t generations_to_skip_ = 0;
   std::atomic<Instant> lease_ends_ = Instant::min();
   std::unordered_map<uint64_t, uint64_t> generations_;

@@ -163,9 +163,12 @@ class LeasedService final : public UserService {
     }
     tenure_.end();
     turns_.end();
-    // Handlers that have started may finish, but need not hold up the successor.
+    {
+      Threads finisher(session_.loop());
+      if (calls_ > 0) finisher.spawn([this] { tenure_.keep_finishing(); });
+      progress_.wait_for([&] { return calls_ == 0; });
+    }
     tenure_.release();
-    progress_.wait_for([&] { return calls_ == 0; });
     // The program may end once this returns, which would cut the last replies off.
     Loop& loop = session_.loop();
     while (calls_ > 0 || loop.now() < last_reply_ + kLingerAfterReply || server.listener().is_sending())
@@ -178,6 +181,7 @@ class LeasedService final : public UserService {
   bool may_serve() const override { return tenure_.held(); }
 
   Result<Instant> start_by(const Call& call) override {
+    if (outcome_) return fail(Code::busy);
     const Caller caller = WICK_TRY(caller_of(call));
     Permits& permits = session_.permits();
     const Instant deadline = session_.loop().now() + kLeasePatience;
@@ -215,7 +219,8 @@ class LeasedService final : public UserService {
       if (--calls_ == 0 && outcome_) progress_.notify_all();
     });
     if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
-      return fail(Code::not_here);
+      if (outcome_ || !tenure_.awaits_handlers()) return fail(Code::not_here);
+      return fail(Code::busy, "the service waits for the handlers of its earlier instance to end");
     }
     const Result<Instant> admitted = start_by(call);
     if (!tenure_.held()) return fail(Code::not_here);

@@ -19,7 +19,7 @@ class PortListener final : public Listener {
 
   Request get_request() override { return inbox_->take(number_); }
   bool is_awaited(const Request& request) override { return inbox_->is_awaited(request.reply_handle); }
-  bool is_sending() override { return inbox_->owes_reply() || acceptor_.is_sending(*inbox_); }
+  bool is_sending() override { return inbox_->owes_reply(number_) || acceptor_.is_sending(*inbox_); }
   void hang_up_on_close() override { hangs_up_ = true; }
 
   void put_reply(const Request& request, Result<Message> reply) override {

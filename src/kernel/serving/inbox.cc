@@ -47,8 +47,9 @@ bool Inbox::full() const {
   return origins_.size() - free_handles_.size() >= acceptor_.limits().calls_in_progress;
 }
 
-bool Inbox::owes_reply() const {
-  return std::ranges::any_of(origins_, [](const auto& origin) { return origin && origin->taken_by != 0; });
+bool Inbox::owes_reply(uint32_t listener) const {
+  return std::ranges::any_of(origins_,
+                             [&](const auto& origin) { return origin && origin->taken_by == listener; });
 }
 
 Result<void> Inbox::push(Request&& request, const Origin& origin, Instant now) {

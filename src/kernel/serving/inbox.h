@@ -78,7 +78,7 @@ class Inbox {
 
   bool full() const;
   // Whether a request has been taken and not answered.
-  bool owes_reply() const;
+  bool owes_reply(uint32_t listener) const;
   size_t ahead_of(Urgency urgency) const { return queue_.ahead_of(urgency); }
   Result<void> push(Request&& request, const Origin& origin, Instant now);
   Request take(uint32_t listener);

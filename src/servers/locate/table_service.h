@@ -3,6 +3,7 @@
 
 #include "protocol/locate.wick.h"
 #include "servers/common/context.h"
+#include "servers/locate/finishing_instances.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -66,6 +67,7 @@ class TableService final : public proto::LocateService {
 
   const ServerContext& context_;
   Group& group_;
+  FinishingInstances finishing_;
   uint64_t removals_ = 0;
   Signal removed_{context_.loop()};
   Semaphore revoking_{context_.loop(), 1};

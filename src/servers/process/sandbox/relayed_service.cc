@@ -8,8 +8,8 @@ namespace wick::process {
 namespace {
 
 constexpr size_t kMaxHandlers = 64;
-// Then the caller's kernel is told to try again.
-constexpr Duration kPatienceForHandler = 1s;
+// The first call in line looks this often whether it, or the port, has been given up.
+constexpr Duration kLookEvery = 250ms;
 
 // The clock that the job shares with the node.
 Duration since_boot() {
@@ -32,39 +32,57 @@ void RelayedService::release(GatewayStream handler) {
   freed_.notify_one();
 }
 
-Result<Message> RelayedService::dispatch(Call& call) {
+// During any wait the call or its caller may have been given up, or the capability revoked.
+Result<Duration> RelayedService::latest_start(Call& call) {
+  if (!call.server->listener().is_awaited(call)) return fail(Code::busy);
+  const Instant latest = WICK_TRY(host_.start_by(call));
   WICK_TRY(admit(call, 0));
-  if (!freed_.wait_for([&] { return !idle_.empty(); }, loop_.now() + kPatienceForHandler))
-    return fail(Code::busy);
+  if (!host_.may_serve()) return fail(Code::busy);
+  const Duration now = since_boot();
+  return now + std::min(host_.lease_left(), latest - loop_.now());
+}
+
+Result<GatewayStream> RelayedService::take_handler(Call& call) {
+  const Semaphore::Held first = line_.acquire();
+  while (idle_.empty()) {
+    WICK_TRY(latest_start(call));
+    freed_.wait_for([&] { return !idle_.empty(); }, loop_.now() + kLookEvery);
+  }
   GatewayStream handler = std::move(idle_.front());
   idle_.pop_front();
+  return handler;
+}
+
+Result<Message> RelayedService::dispatch(Call& call) {
+  WICK_TRY(admit(call, 0));
+  GatewayStream handler = WICK_TRY(take_handler(call));
   ++at_work_;
   const Finally done([&] { --at_work_; });
-  // During the wait the call or its caller may have been given up, or the capability revoked.
-  const Result<Instant> latest =
-      call.server->listener().is_awaited(call) ? host_.start_by(call) : fail(Code::busy);
-  if (const Result<void> admitted = latest ? admit(call, 0) : fail(latest.error()); !admitted) {
-    release(std::move(handler));
-    return fail(admitted.error());
-  }
-
-  // The job may be paused before it reads this, so it checks the lease itself, just before it starts.
-  const Duration now = since_boot();
-  const Duration start_by = now + std::min(host_.lease_left(), *latest - loop_.now());
   const std::string rights = rights_text(call.capability.rights);
-  const std::string words = fmt::format("request {} {} {} {}", call.object(), rights.empty() ? "-" : rights,
-                                        call.operation, start_by.count());
-  if (!handler.write(words, call.message.bulk.view())) return fail(Code::busy);
+  std::string words =
+      fmt::format("request {} {} {}", call.object(), rights.empty() ? "-" : rights, call.operation);
+  for (std::string_view sent = call.message.bulk.view();; words = "again", sent = {}) {
+    // The job may be paused before it reads this, so it checks the lease itself, just before it starts.
+    const Result<Duration> start_by = latest_start(call);
+    if (!start_by) {
+      release(std::move(handler));
+      return fail(start_by.error());
+    }
+    if (!handler.write(fmt::format("{} {}", words, start_by->count()), sent)) return fail(Code::busy);
 
-  const auto lost = fail(Code::outcome_unknown, "the service's process ended while it had the call");
-  const Result<GatewayStream::Header> header = handler.read_header();
-  if (!header) return lost;
-  Result<std::string> payload = handler.read_payload(*header);
-  if (!payload) return lost;
-  release(std::move(handler));
-  if (header->words.front() == "ok") return Message{{}, Bytes(std::move(*payload))};
-  if (header->words.front() == "late") return fail(Code::busy);
-  return fail(Code::handler_failed, payload->substr(0, payload->find('\n')));
+    const auto lost = fail(Code::outcome_unknown, "the service's process ended while it had the call");
+    const Result<GatewayStream::Header> header = handler.read_header();
+    if (!header) return lost;
+    Result<std::string> payload = handler.read_payload(*header);
+    if (!payload) return lost;
+    const bool is_late = header->words.front() == "late";
+    // Reading a large payload can take longer than any lease, so sending it again would be no cure.
+    if (is_late && header->words.back() == "kept") continue;
+    release(std::move(handler));
+    if (header->words.front() == "ok") return Message{{}, Bytes(std::move(*payload))};
+    if (is_late) return fail(Code::busy);
+    return fail(Code::handler_failed, payload->substr(0, payload->find('\n')));
+  }
 }
 
 }  // namespace wick::process

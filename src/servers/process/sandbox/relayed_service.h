@@ -21,6 +21,9 @@ class RelayedService final : public Service {
 
  private:
   Result<Message> dispatch(Call& call) override;
+  // By the clock that the job shares with the node.
+  Result<Duration> latest_start(Call& call);
+  Result<GatewayStream> take_handler(Call& call);
   void release(GatewayStream handler);
 
   Loop& loop_;
@@ -28,6 +31,7 @@ class RelayedService final : public Service {
   std::deque<GatewayStream> idle_;
   size_t at_work_ = 0;
   Signal freed_;
+  Semaphore line_{loop_, 1};  // Calls take handlers in order of arrival.
 };
 
 }  // namespace wick::process
