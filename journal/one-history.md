@@ -69,6 +69,8 @@ checked in the simulator only.
 
 ## What cannot be told
 
+[Later work](copies-and-breaks.md) narrowed the first and the last of these.
+
 - With no witness, servers that have gone back are byte for byte what a power cut would have left. They serve until one appears, and both histories are then kept.
 - A machine is a witness only of what it has seen. An idle one is up to a minute behind. A user who cannot write the cluster's folder has only the node's points.
 - The last entry before a crash may be acknowledged while no disk says that it is committed. If a second history replaces it and nothing after it, only its client knows.

@@ -45,8 +45,10 @@ std::string plan_text(const RecoveryPlan& plan) {
     text += fmt::format("{} started with {}, so files whose bytes the others lack may be lost\n",
                         printable(name), wall_time == 0 ? "no data" : "data of " + time_text(wall_time));
   }
-  if (std::ranges::count(plan.era.doubted_groups(), kRunGroup) != 0)
+  if (!plan.groups[kRunGroup].whole)
     text += "unfinished jobs may have run since, so they are paused until `wick resume`\n";
+  if (!std::ranges::all_of(std::span(plan.groups).subspan(kFirstNameGroup), &RecoveryPlan::Group::whole))
+    text += "running tasks may have lost what they saved, so they end as lost\n";
   for (const auto& [ip, wall_time] : plan.witnesses)
     text += fmt::format("{} has seen changes until {}, which are missing\n", Address{ip}.ip_text(),
                         time_text(wall_time));

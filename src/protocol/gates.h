@@ -37,6 +37,10 @@ enum class Gate : ProtocolVersion {
   first_generations = 5,
   // An account records which join has used its ticket.
   repeatable_joins = 5,
+  // A group records the times at which it was not served.
+  breaks = 5,
+  // Servers act on what a recovery may have lost. It goes by their builds, since no group may have a leader.
+  doubts = 5,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

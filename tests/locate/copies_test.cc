@@ -2,6 +2,7 @@
 
 #include "client/locate/locator.h"
 #include "platform/sim/loop_set.h"
+#include "replica/host/recovery_plan.h"
 #include "support/sim_cluster.h"
 #include "wick/files.h"
 
@@ -47,6 +48,30 @@ class CopiedCluster : public testing::TestWithParam<uint64_t> {
         cluster_.world().cut_link(cluster_.machine(name), *copy);
       }
     }
+  }
+
+  void recover_copies() {
+    std::vector<proto::ServerRecord> known;
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      known.push_back(cluster_.config(servers_[index]).server_record());
+      known.back().set_address(Address{copies_[index]->ip(), udp_port()}.packed());
+    }
+    bool recovered = false;
+    sim::Machine& desk = cluster_.world().add_machine("beside the copies");
+    for (const std::string& name : servers_) cluster_.world().cut_link(desk, cluster_.machine(name));
+    desk.start([&] {
+      const auto kernel = must(Kernel::open(desk.loop(), {}));
+      replica::RecoveryPlanner planner(*kernel, cluster_.keys(), known);
+      const Instant deadline = desk.loop().now() + 30s;
+      must(planner.carry_out(must(planner.plan(servers_, deadline)), deadline));
+      recovered = true;
+    });
+    while (!recovered) cluster_.loop().sleep_for(100ms);
+  }
+
+  void cut_client_off_from(sim::Machine& machine) {
+    cluster_.world().cut_link(cluster_.machine("w0"), machine);
+    cluster_.world().cut_link(machine, cluster_.machine("w0"));
   }
 
   void expect_client_with_the_original() {
@@ -105,6 +130,32 @@ TEST_P(CopiedCluster, ClientsFollowTheServersToWhereTheCopiesWere) {
     cluster_.on("w0", [&](Client& client) {
       EXPECT_OK(object::info(client.session.kernel(), file_, client.session.loop().now() + 5s));
     });
+  });
+}
+
+TEST_P(CopiedCluster, ACopyThatWasRecoveredDoesNotPassForTheClusterThatHasGoneOn) {
+  run([&] {
+    cut_copies_off_from_the_servers();
+    for (sim::Machine* copy : copies_) cut_client_off_from(*copy);
+    start_copies();
+    recover_copies();
+    cluster_.loop().sleep_for(20s);
+    expect_client_with_the_original();
+
+    cluster_.world().heal();
+    cut_copies_off_from_the_servers();
+    for (const std::string& name : servers_) cut_client_off_from(cluster_.machine(name));
+    cluster_.on("w0", [&](Client& client) {
+      for (sim::Machine* copy : copies_) {
+        client.session.kernel().hint(file_.port, {copy->ip(), udp_port()});
+        EXPECT_CODE(object::info(client.session.kernel(), file_, client.session.loop().now() + 10s),
+                    Code::unavailable);
+      }
+    });
+    EXPECT_GT(cluster_.world().total("replica_points_lacked_total"), 0);
+    cluster_.world().heal();
+    cut_copies_off_from_the_servers();
+    expect_client_with_the_original();
   });
 }
 

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "platform/random.h"
+#include "protocol/gates.h"
 #include "replica/rig.h"
 #include "support/seeds.h"
 
@@ -45,6 +46,11 @@ void stop_all(Rig& rig) {
 void go_back(Rig& rig, ServerId server) {
   rig.machine(server).roll_back_disk();
   rig.node(server).saved = {};
+}
+
+void restore_files(Rig& rig, ServerId server) {
+  go_back(rig, server);
+  rig.node(server).is_copy = true;
 }
 
 std::vector<ServerId> up_to(ServerId last) {
@@ -360,6 +366,44 @@ TEST(Eras, TheLossIsDatedFromTheOldestOfBackupsThatWereMadeInTurn) {
     EXPECT_FALSE(plan.groups[kLocateGroup].whole);
     EXPECT_FALSE(plan.groups[kFirstNameGroup].whole);
     EXPECT_LT(std::chrono::abs(Duration(plan.groups[kFirstNameGroup].wall_time - first)), 5s);
+  });
+}
+
+TEST(Eras, ARecoveryThatIsGivenAgainStillWarnsOfTheLoss) {
+  Rig rig;
+  rig.run(3, [&](Rig::Client& client) {
+    for (const ServerId server : up_to(3)) rig.machine(server).remember_disk();
+    must(client.add(kRunGroup));
+    stop_all(rig);
+    for (const ServerId server : up_to(3)) restore_files(rig, server);
+    // The heirs enter the era, but cannot hear each other.
+    const auto cut = [&] {
+      for (const ServerId server : up_to(2)) rig.world().cut_link(rig.machine(3), rig.machine(server));
+    };
+    EXPECT_CODE(rig.recover(up_to(3), 5s, cut), Code::outcome_unknown);
+    stop_all(rig);
+    for (const ServerId server : up_to(3)) rig.node(server).is_copy = false;
+    const RecoveryPlan plan = must(rig.recover(up_to(2)));
+    EXPECT_FALSE(plan.groups[kRunGroup].whole);
+    EXPECT_EQ(rig.node(1).replicas->era_of_last_loss(kRunGroup), plan.era.number());
+
+    rig.loop().sleep_for(2s);
+    EXPECT_TRUE(must(rig.recover(up_to(2))).groups[kRunGroup].whole);
+    EXPECT_EQ(rig.node(1).replicas->era_of_last_loss(kRunGroup), plan.era.number());
+  });
+}
+
+TEST(Eras, AServerOfAnEarlierReleaseCannotInheritALoss) {
+  Rig rig;
+  rig.first_release = {kFirstClusterVersion, kFirstClusterVersion};
+  rig.run(3, [&](Rig::Client&) {
+    for (const ServerId server : up_to(3)) rig.machine(server).remember_disk();
+    stop_all(rig);
+    for (const ServerId server : up_to(3)) restore_files(rig, server);
+    EXPECT_CODE(rig.recover(up_to(3)), Code::invalid);
+    stop_all(rig);
+    for (auto& node : rig.nodes()) node.versions = built_versions();
+    EXPECT_OK(rig.recover(up_to(3)));
   });
 }
 

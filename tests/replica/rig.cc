@@ -122,6 +122,11 @@ void Rig::serve(Node& node) {
   };
   record.batons = node.batons;
   record.place = node.place;
+  record.is_copy = node.is_copy;
+  record.stamp = [&node]() -> Result<void> {
+    node.is_copy = false;
+    return {};
+  };
   record.save = [&node](const Witnessed& witnessed) -> Result<void> {
     node.machine->loop().sleep_for(1ms);
     node.saved = witnessed;

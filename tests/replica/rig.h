@@ -29,6 +29,7 @@ class Rig : private Resolver {
     std::optional<proto::ClusterMap> roster = {};  // If it is of a history that was given up.
     VersionRange versions = built_versions();      // These two take effect at its next start.
     std::optional<GroupId> miscounts_in = {};
+    bool is_copy = false;      // As in `WitnessRecord`.
     std::string refusal = {};  // Why it did not start.
   };
 

@@ -1,6 +1,8 @@
 """Puts old copies of servers' folders back, and reads what their witnesses know."""
 
+import os
 import shutil
+import time
 from pathlib import Path
 
 from cluster import Cluster, witnesses_in_memory
@@ -12,6 +14,13 @@ HOLDERS = ["s0", "s1"]
 def replace(folder: Path, copy: Path) -> None:
     shutil.rmtree(folder)
     shutil.copytree(copy, folder)
+
+
+def roll_back(folder: Path, copy: Path) -> None:
+    """As a snapshot below the file system does, which leaves each stamp ahead of its change time."""
+    replace(folder, copy)
+    for stamp in folder.rglob("original.stamp"):
+        os.utime(stamp, (0, time.time() + 60))
 
 
 def forget_memory(cluster: Cluster) -> None:

@@ -180,3 +180,15 @@ class RunningProcessors(ClusterTest):
         go_back(cluster)
         said = cluster.run("wait", job, status=None, seconds=60)
         self.assertIn(b"outcome unknown", said.stderr)
+
+    def test_a_task_that_runs_on_does_not_succeed_without_what_it_saved(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        script = "echo started; for n in 1 2; do until [ -e go$n ]; do sleep 0.1; done; echo > saved$n; done"
+        job = cluster.json("submit", "--", "sh", "-c", script)["id"]
+        eventually(lambda: cluster.text("logs", job, status=None) == "started")
+        copy_servers(cluster)
+        cluster.run("mkdir", "/go1")
+        eventually(lambda: "saved1" in cluster.text("ls", "/"))
+        go_back(cluster)
+        cluster.run("mkdir", "/go2")
+        self.assertIn(b"went back to old data", cluster.run("wait", job, status=123, seconds=60).stderr)

@@ -93,6 +93,7 @@ class ManyDisks(ClusterTest):
         cluster.run("down")
         self.own = self.new_cluster()
         shutil.copytree(cluster.dir, self.own.dir)
+        self.own.run("recover", "s0", "s1", "s2", "--yes")
         self.own.run("up")
         self.await_disks("s0", {str(disk): "foreign"})
         for name, data in self.files.items():

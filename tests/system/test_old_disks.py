@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 from cluster import Cluster, ClusterTest, eventually, known_bug, witnesses_in_memory
-from old_disks import FOLDERS, forget_memory, replace
+from old_disks import FOLDERS, forget_memory, roll_back
 
 
 class Founder(ClusterTest):
@@ -31,7 +31,7 @@ class Founder(ClusterTest):
         for machine in machines:
             machine.run("down")
         shutil.copy(founder.dir / "points", founder.root)
-        replace(founder.dir / part, founder.root / "copy")
+        roll_back(founder.dir / part, founder.root / "copy")
         return machines
 
     def assert_recovers(self, machines: list[Cluster]) -> None:
@@ -170,7 +170,7 @@ class OneServer(ClusterTest):
         cluster.run("node", "start", "v0")
         cluster.run("mkdir", "/later")
         cluster.run("node", "stop", "v0")
-        replace(cluster.data("v0"), cluster.root / "copy")
+        roll_back(cluster.data("v0"), cluster.root / "copy")
         cluster.run("node", "start", "v0", "--timeout", 2, status=None)
         eventually(lambda: "wick recover" in cluster.nodes()["v0"]["waiting_for"])
         cluster.error("ls", "/", "--timeout", 1)

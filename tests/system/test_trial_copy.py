@@ -1,9 +1,12 @@
 """A laptop visits a restored copy of the cluster, and then comes back to the real one."""
 
+import os
 import re
 import shutil
+import subprocess
+import unittest
 
-from cluster import Cluster, ClusterTest, known_bug
+from cluster import Cluster, ClusterTest, eventually
 from test_accepting_old_data import FOUNDERS
 
 import wick
@@ -41,7 +44,8 @@ class TrialCopy(ClusterTest):
         self.assertEqual(laptop.text("ls", "/").split(), ["after0", "after1"])
         self.real.run("status", "--wait")
 
-    def test_it_stops_a_cluster_that_has_restarted_since_until_it_is_excused(self) -> None:
+    def test_it_stops_a_cluster_that_was_down_meanwhile_until_it_is_excused(self) -> None:
+        """These are the very steps of a real restore, after which the originals return."""
         laptop = self.visit_the_copy()
         self.real.run("up")
         laptop.error("ls", "/", "--timeout", 2)
@@ -69,9 +73,22 @@ class TrialCopy(ClusterTest):
             self.real.run("recover", "--excuse", f"127.0.0.{host}", "--yes")
         self.assertLess(next_job() - first, 2**32 + 10)
 
-    @known_bug("a machine that has been to a copy stops a cluster that has restarted since")
-    def test_it_stops_nobody_else(self) -> None:
-        laptop = self.visit_the_copy()
+    @unittest.skipUnless(os.geteuid() == 0, "it makes a namespace")
+    def test_it_stops_nobody_else_in_a_cluster_that_ran_meanwhile_and_has_restarted_since(self) -> None:
         self.real.run("up")
-        laptop.error("ls", "/", "--timeout", 2)
-        self.real.run("mkdir", "/served", "--timeout", 2)
+        network = subprocess.Popen(["unshare", "--net", "sh", "-c", "ip link set lo up; echo; exec cat"],
+                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.addCleanup(network.communicate)
+        self.addCleanup(setattr, self.trial, "prefix", [])
+        network.stdout.readline()
+        self.trial.prefix = ["nsenter", f"--net=/proc/{network.pid}/ns/net"]
+        laptop = self.visit_the_copy()
+        # Every group logs this.
+        self.real.run("user", "add", "guest")
+        self.real.run("user", "remove", "guest")
+        self.real.run("down")
+        self.real.run("up")
+        for fault in (("heal",), ("kill", "s2")):
+            self.real.run("fault", *fault)
+            eventually(lambda: "has seen changes" in laptop.error("ls", "/", "--timeout", 2))
+            self.real.run("mkdir", f"/served-after-{fault[0]}")

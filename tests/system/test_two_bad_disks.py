@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
-from old_disks import HOLDERS, forget_memory, progress, replace
+from old_disks import HOLDERS, forget_memory, progress, roll_back
 
 
 class TwoBadDisks(ClusterTest):
@@ -20,7 +20,7 @@ class TwoBadDisks(ClusterTest):
         cluster.run("node", "stop", "s2")
         cluster.run("mkdir", "/later")
         cluster.run("down")
-        replace(cluster.data("s0"), cluster.root / "copy")
+        roll_back(cluster.data("s0"), cluster.root / "copy")
         shutil.rmtree(cluster.data("s1"))
         cluster.run("node", "start", "s0", "s1", "s2", "--timeout", 3, status=None)
         return cluster
@@ -63,7 +63,7 @@ class TwoBadDisks(ClusterTest):
             await_record(name, name)
         cluster.run("down")
         for name in HOLDERS:
-            replace(cluster.dir / "nodes" / name / part, cluster.root / name)
+            roll_back(cluster.dir / "nodes" / name / part, cluster.root / name)
         if reboot:
             forget_memory(cluster)
         cluster.run("node", "start", "s0", "s1", "s2", "--timeout", 3, status=None)

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "client/connect/local_files.h"
+#include "node/disk/original_stamp.h"
 #include "platform/encoding.h"
 #include "platform/linux/descriptor.h"
 
@@ -148,6 +149,13 @@ Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const
     Result<void> saved;
     loop.offload([&] { saved = files->save(witnessed); });
     return saved;
+  };
+  const Path data = folder.data(config.name);
+  record.is_copy = is_copied_data(data);
+  record.stamp = [&loop, data] {
+    Result<void> stamped;
+    loop.offload([&] { stamped = stamp_as_original(data); });
+    return stamped;
   };
   return record;
 }

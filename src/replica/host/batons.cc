@@ -39,6 +39,11 @@ std::string Batons::wire() const {
 
 // The log
 
+bool Batons::vouch_for(const Frame& last) const {
+  const auto own = held_.find(self_);
+  return own != held_.end() && own->second.groups() != 0 && fits(own->second, last.mark());
+}
+
 GroupSet Batons::begin_at(const Frame& last) {
   log_mark_ = last.mark();
   log_seeks_ = last.sought_groups() != 0;

@@ -28,6 +28,8 @@ class Batons {
   Batons(ServerId self, const std::string& found, uint64_t random);
   std::string wire() const;
 
+  // Whether the baton in memory shows that a log which ends with this frame has lost nothing.
+  bool vouch_for(const Frame& last) const;
   // It is given the frame that the log ends with. This and `take` give the groups that have gained the baton.
   GroupSet begin_at(const Frame& last);
   // Gives the frame its marks. `groups` is what the baton will be good for once the frame is synced. True if

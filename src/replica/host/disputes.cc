@@ -4,11 +4,14 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/host/breaks.h"
+
 namespace wick::replica {
 namespace {
 
 constexpr std::string_view kDisputesKey = "+d";
 constexpr int kMostTestimonies = 256;
+constexpr Duration kClockSlack = 10s;
 
 using Testimonies = google::protobuf::RepeatedPtrField<Testimony>;
 
@@ -31,7 +34,7 @@ std::string describe_dispute(uint32_t witness_ip) {
       Address{witness_ip}.ip_text());
 }
 
-Disputes::Disputes(MemberContext& host, const Raft& raft, const GroupState& state, Proposals& proposals,
+Disputes::Disputes(MemberContext& host, const Raft& raft, GroupState& state, Proposals& proposals,
                    GroupId group)
     : host_(host),
       raft_(raft),
@@ -63,8 +66,16 @@ std::optional<Point> Disputes::point_for(const Call& call) {
   return point_;
 }
 
+// A recovery gives up only what came before it. If the earlier era has gone on since, these servers may be a
+// trial copy. A time in the future shows only that a clock was wrong.
+bool Disputes::is_given_up(const Point& point) const {
+  const auto is_after = [&](int64_t time) { return point.wall_time > time + kClockSlack.count(); };
+  return point.era < host_.era &&
+         (host_.era_began == 0 || !is_after(host_.era_began) || is_after(host_.loop.wall_time()));
+}
+
 bool Disputes::lacks(const Point& point, uint32_t witness_ip) const {
-  if (point.era < host_.era || raft_.log().has_had({point.term, point.index})) return false;
+  if (is_given_up(point) || raft_.log().has_had({point.term, point.index})) return false;
   const auto excuses = [&](const Testimony& one) {
     return one.ip() == witness_ip && one.wall_time() >= point.wall_time;
   };
@@ -72,8 +83,20 @@ bool Disputes::lacks(const Point& point, uint32_t witness_ip) const {
 }
 
 bool Disputes::may_have_lost(const Point& point) const {
+  if (point.era < host_.era) return false;
+  // A copy would have held an election.
+  if (raft_.log().has_had_term(point.term)) return true;
   const Duration age(host_.loop.wall_time() - point.wall_time);
-  return age < 0s || age >= host_.loop.now() - host_.whole_since;
+  if (age < 0s) return true;
+  const Instant made = host_.loop.now() - age;
+  if (host_.whole_since < made) return false;
+  // One that is missing may have been recovered without these.
+  if (point.era > host_.era && !host_.peers.has_heard_all_since(made)) return true;
+  const Semaphore::Held share = state_.share();
+  Batch view = state_.view();
+  bool was_served = false;
+  unless_damaged([&] { was_served = was_served_at(view, state_.applied(), point.wall_time); });
+  return !was_served;
 }
 
 // A leader that has been deposed while its clock stood still lacks good points too, but it cannot commit.

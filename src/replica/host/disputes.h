@@ -1,8 +1,8 @@
 // What a group does about a caller whose point it lacks. Either the servers have gone back in time, or the
 // caller has been to a copy of them. So it is refused, until the operator recovers the servers or excuses it.
 //
-// Everybody else is refused too, unless the servers have all been running and in touch since before the point
-// was made, and so cannot have lost it. That rests on their clocks, but decides only who else gets an error.
+// Everybody else is refused too, unless the point is plainly from a history that ran beside this one. That
+// rests on the servers' clocks, but decides only who else gets an error.
 #pragma once
 
 #include <string>
@@ -16,8 +16,7 @@ std::string describe_dispute(uint32_t witness_ip);
 
 class Disputes final : public StateMachine {
  public:
-  Disputes(MemberContext& host, const Raft& raft, const GroupState& state, Proposals& proposals,
-           GroupId group);
+  Disputes(MemberContext& host, const Raft& raft, GroupState& state, Proposals& proposals, GroupId group);
 
   // These three are for the leader. The point follows everything that has been applied.
   std::optional<Point> point_for(const Call& call);
@@ -35,13 +34,14 @@ class Disputes final : public StateMachine {
 
  private:
   uint64_t seal_of(const Point& point) const;
+  bool is_given_up(const Point& point) const;
   bool may_have_lost(const Point& point) const;
   Result<void> commit(DisputeRecord change);
   std::unexpected<Error> refuse(uint32_t witness_ip) const;
 
   MemberContext& host_;
   const Raft& raft_;
-  const GroupState& state_;
+  GroupState& state_;
   Proposals& proposals_;
   Secret key_;
   Point point_;

@@ -17,6 +17,10 @@
 
 namespace wick::replica {
 
+inline uint64_t doubted_in(const Era& era, GroupId group) {
+  return group < era.doubted_in_size() ? era.doubted_in(group) : 0;
+}
+
 class Eras {
  public:
   struct Handlers {

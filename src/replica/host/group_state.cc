@@ -7,6 +7,7 @@
 
 #include "protocol/gates.h"
 #include "protocol/record.h"
+#include "replica/host/breaks.h"
 #include "replica/skipped_numbers.h"
 #include "replica/storage/storage.schema.h"
 
@@ -98,6 +99,7 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
     const bool is_checkpoint =
         entry.term() != applied.term() ||
         Duration(command.time()) / kCheckpointEvery > Duration(applied.time()) / kCheckpointEvery;
+    note_any_break(batch, applied, entry.term(), command);
     applied.set_version(std::max(applied.version(), command.version()));
     applied.set_index(applied.index() + 1);
     if (entry.term() != applied.term() && entry.term() >= kLeastTermStep) {

@@ -277,6 +277,7 @@ Holding Member::holding() const {
   write(raft_.log().last(), *holding.mutable_last());
   write(raft_.committed(), *holding.mutable_committed());
   *holding.mutable_voters() = raft_.log().members().voters();
+  holding.set_era(raft_.log().members().era());
   holding.set_trusted(raft_.trusted());
   holding.set_leading(leading());
   for (const Testimony* one : disputes_.open()) *holding.add_disputes() = *one;

@@ -34,6 +34,7 @@ struct MemberContext {
   size_t laggards = 0;  // Groups for which `awaits_laggard` held at the last tick.
   Unheard unheard = {};
   uint64_t era = 0;
+  int64_t era_began = 0;  // By the wall clock. 0 if that is unknown.
   ClusterVersion version{self, limits.newest_version()};
   // Since then this server has run, and has kept hearing from every other.
   Instant whole_since = kNever;

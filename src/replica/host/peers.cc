@@ -168,6 +168,7 @@ void Peers::hear(Peer& peer, const Envelope& envelope) {
   peer.sightings.note(envelope.presence(), kernel_.loop().now());
   if (!handlers_.recognise(envelope)) return;
   peer.silence = {};
+  peer.heard_at = kernel_.loop().now();
   if (!envelope.disk_failing()) {
     peer.heard = true;
     peer.absence = {};
@@ -256,6 +257,11 @@ Duration Peers::absence(ServerId server) const {
   if (server == self_) return own_absence_;
   const auto found = peers_.find(server);
   return found == peers_.end() ? Duration() : found->second.absence;
+}
+
+bool Peers::has_heard_all_since(Instant time) const {
+  return std::ranges::all_of(
+      peers_, [&](const auto& each) { return !is_listed(each.first) || each.second.heard_at > time; });
 }
 
 bool Peers::is_familiar(Address address) const {

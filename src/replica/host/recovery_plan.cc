@@ -7,6 +7,8 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/gates.h"
+#include "replica/host/eras.h"
 #include "replica/raft/raft.h"
 #include "wick/threads.h"
 
@@ -152,10 +154,31 @@ Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span
     }
   }
   if (voters == 0) return RecoveryPlan::Group{group};
+  // A recovery that was cut short has vouched for the copies, and dropped the evidence against them.
+  const auto doubts = [&](const Found* heir) {
+    return doubted_in(heir->holdings->era(), group) > newest->era();
+  };
+  if (std::ranges::any_of(heirs, doubts)) return RecoveryPlan::Group{group, source.record.name()};
   // A leader's clock that was ahead says nothing of when the copy ends.
   const int64_t until =
       newest->wall_time() > kernel_.loop().wall_time() + kClockSlack.count() ? 0 : newest->wall_time();
   return RecoveryPlan::Group{group, source.record.name(), 2 * sound_voters >= newest->voters_size(), until};
+}
+
+Result<void> RecoveryPlanner::note_doubts(RecoveryPlan& plan, std::span<const Found* const> heirs) {
+  for (const RecoveryPlan::Group& group : plan.groups) {
+    uint64_t doubted = group.whole ? 0 : plan.era.number();
+    for (const Found* heir : heirs) {
+      doubted = std::max(doubted, doubted_in(heir->holdings->era(), group.id));
+      if (group.whole || is_open(Gate::doubts, heir->holdings->testimony().newest_version())) continue;
+      return fail(Code::invalid,
+                  fmt::format("{} runs an earlier release, which could run jobs twice, so nothing "
+                              "was changed; upgrade it first",
+                              heir->record.name()));
+    }
+    plan.era.add_doubted_in(doubted);
+  }
+  return {};
 }
 
 Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, Instant deadline) {
@@ -199,12 +222,12 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
         WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
     // The servers have gone on from old copies, so their latest entries say nothing of where the loss begins.
     if (!plan.witnesses.empty()) fate = {group, fate.source};
-    if (!fate.whole) plan.era.add_doubted_groups(group);
     fate.source.empty() ? plan.era.add_lost_groups(group) : plan.era.add_groups(group);
   }
   if (!plan.era.lost_groups().empty())
     plan.era.set_first_skip(more_than_any_group_skipped(std::max(skipped, plan.era.first_skip())));
   allow_for_lost_bytes(plan);
+  WICK_TRY(note_doubts(plan, heirs));
   if (plan.groups[kLocateGroup].source.empty()) {
     return fail(Code::not_found,
                 "none of these servers has a copy of the roster, so nothing was changed; "
@@ -249,10 +272,12 @@ Result<void> RecoveryPlanner::check_histories(const RecoveryPlan& plan, bool has
 Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadline) {
   WICK_TRY(check_histories(plan, false, deadline));
   Loop& loop = kernel_.loop();
-  const auto& heirs = plan.era.heirs();
+  Era era = plan.era;
+  era.set_wall_time(loop.wall_time());
+  const auto& heirs = era.heirs();
   WICK_TRY(parallel_for(loop, heirs.size(), heirs.size(), [&](size_t index) -> Result<void> {
     const proto::ServerRecord& heir = heirs[static_cast<int>(index)];
-    const auto begun = ReplicaStub(kernel_).begin_era(pass_, plan.era, {deadline, port_of(heir)});
+    const auto begun = ReplicaStub(kernel_).begin_era(pass_, era, {deadline, port_of(heir)});
     if (begun) return {};
     return fail(Code::outcome_unknown,
                 fmt::format("{} may not have heard of the recovery ({}); give the command again", heir.name(),

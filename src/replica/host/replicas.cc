@@ -25,6 +25,8 @@ constexpr Duration kLateness = 20ms;
 // A disk that takes this long over one write is as good as failed.
 constexpr Duration kLongestSync = 10s;
 constexpr std::string_view kOldDisk = "this server's data is older than what it had written before";
+constexpr std::string_view kCopiedDisk =
+    "this server's data has been copied or restored, so it counts as old";
 
 // The store is seldom flushed, so only the log may have the entry that raised it.
 uint32_t version_on_disk(const Applied& applied, const PersistentState& persistent) {
@@ -83,6 +85,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     }
 
     host_.era = era();
+    host_.era_began = eras_.era().wall_time();
     std::array<PersistentState, kMostGroups> persistent;
     Frame frame;
     const auto replay = [&](std::string_view payload) {
@@ -93,9 +96,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       }
     };
     WriteAheadLog log = WICK_TRY(WriteAheadLog::open(loop_, disk, replay, consent));
-    const bool behind = witness_.begin_at(frame.progress());
+    const bool behind = witness_.begin_at(frame);
     const auto was_trusted = [](const PersistentState& each) { return each.state.trusted(); };
-    if (behind && std::ranges::any_of(persistent, was_trusted)) spdlog::warn(kOldDisk);
+    if (behind && std::ranges::any_of(persistent, was_trusted))
+      spdlog::warn(witness_.is_copy() ? kCopiedDisk : kOldDisk);
     for (GroupId group = 0; group < kMostGroups; ++group) {
       if (applied[group].index() > 0) note_group(group);
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members(),
@@ -124,6 +128,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     writer_->start();
     threads_.spawn([this] { reserve_.keep(); });
     threads_.spawn([this] { witness_.keep_saving(); });
+    threads_.spawn([this] { witness_.keep_stamping(); });
     threads_.spawn([this] { relay_.fetch(); });
     threads_.spawn([this] { eras_.run(); });
     threads_.spawn([this] { replace_damaged_stores(); });
@@ -188,15 +193,15 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   GroupStatus status(GroupId id) const override {
     GroupStatus status = members_.at(id)->status();
     if (!status.member || status.voting) return status;
+    if (witness_.is_copy() && members_.at(id)->raft().outdated())
+      status.waiting_for += "; copied or restored files count as old until `wick recover` accepts them";
     if (std::string first = eras_.waiting_for(); !first.empty()) status.waiting_for = std::move(first);
     return status;
   }
 
   uint32_t version() const override { return host_.version.in_force(); }
   uint64_t era() const override { return eras_.number(); }
-  bool may_have_lost_changes(GroupId group) const override {
-    return among(eras_.era().doubted_groups(), group);
-  }
+  uint64_t era_of_last_loss(GroupId group) const override { return doubted_in(eras_.era(), group); }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
   uint64_t progress() const override { return witness_.progress(); }
   bool is_outrun() const override { return outrun_ || rivals_.must_stop(); }
@@ -381,6 +386,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   void on_era_entered(bool as_heir) {
     host_.era = era();
+    host_.era_began = eras_.era().wall_time();
     host_.stopped_by.clear();
     const auto& groups = eras_.era().groups();
     for (const uint32_t group : groups) note_group(group);

@@ -82,8 +82,8 @@ class Replicas {
   virtual void complete(proto::ClusterMap& roster) const = 0;
   // It changes at each recovery. Nothing that comes from another era may be believed.
   virtual uint64_t era() const = 0;
-  // Whether the recovery that began it may have lost acknowledged changes of the group.
-  virtual bool may_have_lost_changes(GroupId group) const = 0;
+  // The latest era whose beginning may have lost acknowledged changes of the group; or 0.
+  virtual uint64_t era_of_last_loss(GroupId group) const = 0;
   // Call it before `start`. `listener` must not block.
   virtual void on_new_era(std::function<void()> listener) = 0;
   // Why no group serves, if a witness has stopped the cluster; else empty.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/safety_times.h"
+
 namespace wick {
 
 void Witnessed::merge(const Witnessed& other) {
@@ -29,9 +31,10 @@ Witness::Witness(Loop& loop, ServerId self, WitnessRecord record)
       saved_(known_),
       learned_(loop) {}
 
-bool Witness::begin_at(uint64_t progress) {
-  progress_ = synced_progress_ = progress;
-  return falls_behind();
+bool Witness::begin_at(const Frame& last) {
+  progress_ = synced_progress_ = last.progress();
+  behind_ = record_.is_copy && !batons_.vouch_for(last);
+  return behind_ || falls_behind();
 }
 
 bool Witness::falls_behind() { return known_.progress[self_] > progress_ && !std::exchange(behind_, true); }
@@ -92,6 +95,18 @@ void Witness::keep_saving() {
     learned_.wait_for([&] { return known_ != saved_; });
     save();
     loop_.sleep_for(kSavePause);
+  }
+}
+
+// The stamp changes all the time, so that a restore which skips unchanged files takes it too. A copy keeps
+// its old one until its jump is on disk.
+void Witness::keep_stamping() {
+  const uint64_t first = synced_progress_;
+  const bool was_behind = behind_;
+  for (bool failing = false; record_.stamp; loop_.sleep_for(kSavePause)) {
+    while (was_behind && synced_progress_ == first) loop_.sleep_for(kHeartbeat);
+    const Result<void> stamped = record_.stamp();
+    if (!std::exchange(failing, !stamped) && !stamped) spdlog::warn("{}", stamped.error().message);
   }
 }
 

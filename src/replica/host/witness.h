@@ -2,7 +2,7 @@
 //
 // A log counts its frames, which is its *progress*. Once a frame is synced, the server tells its own machine
 // and its peers of the count. Nobody hears of a count before the disk has it, so a disk that is behind is
-// old.
+// old. So, for all that anybody can tell, is a copy of its files, unless the server's baton fits that.
 #pragma once
 
 #include <functional>
@@ -31,6 +31,9 @@ struct WitnessRecord {
   std::function<Result<void>(const Witnessed&)> save = nullptr;  // It outlives a power cut, and blocks.
   uint64_t place = 0;                                            // See rivals.h.
   std::string batons = {};                                       // As last noted.
+  // The data has been copied or restored since it was last stamped. `stamp` blocks.
+  bool is_copy = false;
+  std::function<Result<void>()> stamp = nullptr;
 };
 
 namespace replica {
@@ -39,8 +42,8 @@ class Witness {
  public:
   Witness(Loop& loop, ServerId self, WitnessRecord record);
 
-  // These two say whether the disk has just been shown to be old. The first is given what the log has.
-  bool begin_at(uint64_t progress);
+  // These two say whether the disk has just been shown to be old. The first is given the log's last frame.
+  bool begin_at(const Frame& last);
   bool hear(const Envelope& envelope);
   void tell(Envelope& envelope, bool of_all_servers) const;
 
@@ -50,11 +53,13 @@ class Witness {
   Presence presence(Address address) const;
   // The disk is old, and its progress will jump past what is known at the next frame that counts.
   bool is_behind() const { return behind_; }
+  bool is_copy() const { return record_.is_copy; }
   // Gives the next frame its progress and its mark. It `counts` if the server may be promising anything.
   void begin_frame(Frame& frame, bool counts, GroupSet with_baton);
   // Call it once the frame is synced, and before anything in it is acknowledged.
   void end_frame(uint64_t progress);
   [[noreturn]] void keep_saving();
+  void keep_stamping();
 
   // Call `note` after changing them, and before acting on that.
   Batons& batons() { return batons_; }

@@ -33,6 +33,7 @@ class Log {
   bool holds(Position position) const;
   // The same, but the entries before the base count too.
   bool has_had(Position position) const;
+  bool has_had_term(uint64_t term) const { return terms_.include_term(term); }
   const LogEntry& at(uint64_t index) const { return slots_.at(index - base_.index - 1).entry; }
 
   // The latest members, committed or not, and those before them.

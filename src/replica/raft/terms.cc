@@ -19,4 +19,8 @@ bool Terms::include(Position position) const {
   return next == starts_.begin() ? position.term < kLeastTermStep : std::prev(next)->term == position.term;
 }
 
+bool Terms::include_term(uint64_t term) const {
+  return std::ranges::binary_search(starts_, term, {}, &Position::term);
+}
+
 }  // namespace wick::replica

@@ -29,6 +29,7 @@ class Terms {
   void truncate_after(uint64_t index);
   // For a position that is not beyond the end of the history.
   bool include(Position position) const;
+  bool include_term(uint64_t term) const;
 
  private:
   std::vector<Position> starts_;

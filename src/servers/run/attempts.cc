@@ -19,6 +19,8 @@
 namespace wick::run {
 namespace {
 
+constexpr std::string_view kLostToRecovery =
+    "the servers went back to old data while the command ran, once or not at all";
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
 constexpr int kMostPlacedAtOnce = 128;
@@ -463,11 +465,19 @@ void Attempts::lose_all(const Processor& processor, std::string_view what_happen
   for (const auto& [slot, epoch] : std::map(processor.epochs)) lose(attempts_.at(epoch), what_happened);
 }
 
+void Attempts::lose_all_to_recovery() {
+  Ending lost;
+  lost.set_cause(Ending::LOST);
+  lost.set_reason(std::string(kLostToRecovery));
+  for (const auto& [epoch, attempt] : decltype(attempts_)(attempts_)) end(attempt, lost);
+}
+
 void Attempts::end(const std::shared_ptr<Placement>& attempt, Ending ending) {
   Ending& kept = *attempt->record.mutable_attempt()->mutable_ending();
   const bool first = !attempt->has_ended();
   attempt->stage = std::max(attempt->stage, Stage::ending);
-  if (first || (kept.cause() == Ending::LOST && stands_alone(ending))) kept = std::move(ending);
+  if (first || (kept.cause() == Ending::LOST && kept.reason() != kLostToRecovery && stands_alone(ending)))
+    kept = std::move(ending);
   if (!first) return;
   if (!needs_fence(kept)) return record(*attempt);
   // A processor repeats its own endings to the next leader, but knows nothing of a loss.

@@ -54,6 +54,8 @@ class Attempts {
   // These end one attempt, or all on the processor, as LOST.
   void lose(const std::shared_ptr<Placement>& attempt, std::string_view what_happened);
   void lose_all(const Processor& processor, std::string_view what_happened);
+  // Whatever their processors report later.
+  void lose_all_to_recovery();
 
  private:
   void place(const Scheduler::Choice& choice);

@@ -16,6 +16,10 @@ constexpr Duration kChoreInterval = 1s;
 constexpr size_t kSweptInAHurry = 128;
 constexpr Duration kDismantlePause = 100ms;
 
+Result<bool> is_new_loss(Journal& journal, Table handled, uint64_t era) {
+  return era != 0 && WICK_TRY(journal.get_bytes(key(handled))) != big_endian(era);
+}
+
 }  // namespace
 
 Farm::Farm(ServerContext& server, const JournalMachine& machine)
@@ -40,6 +44,7 @@ Result<void> Farm::open() {
   const std::vector<std::shared_ptr<Job>> steered = WICK_TRY(jobs.load());
   WICK_TRY(attempts.load());
   WICK_TRY(hold_restored_jobs());
+  WICK_TRY(lose_restored_attempts());
   steering.resume(steered);
   spawned.start();
   membership.start();
@@ -59,10 +64,8 @@ Result<void> Farm::open() {
 
 // Their tasks may have run, or been killed, in what a recovery has given up. Only a person can tell.
 Result<void> Farm::hold_restored_jobs() {
-  const std::string era = big_endian(context.replicas.era());
-  if (!context.replicas.may_have_lost_changes(kRunGroup) ||
-      WICK_TRY(journal.get_bytes(key(Table::held_in))) == era)
-    return {};
+  const uint64_t era = context.replicas.era_of_last_loss(kRunGroup);
+  if (!WICK_TRY(is_new_loss(journal, Table::held_in, era))) return {};
   for (auto next = jobs.unfinished().begin(); next != jobs.unfinished().end();) {
     const std::shared_ptr<Job> job = next->second;
     if (!job->record.service()) {
@@ -73,7 +76,18 @@ Result<void> Farm::hold_restored_jobs() {
     WICK_TRY(journal.pace());
     next = jobs.unfinished().upper_bound(job->id());
   }
-  journal.put(key(Table::held_in), era);
+  journal.put(key(Table::held_in), big_endian(era));
+  return journal.flush();
+}
+
+// They could otherwise succeed without the files that they have saved.
+Result<void> Farm::lose_restored_attempts() {
+  uint64_t era = 0;
+  for (GroupId group = kFirstNameGroup; group < kMostGroups; ++group)
+    era = std::max(era, context.replicas.era_of_last_loss(group));
+  if (!WICK_TRY(is_new_loss(journal, Table::lost_in, era))) return {};
+  attempts.lose_all_to_recovery();
+  journal.put(key(Table::lost_in), big_endian(era));
   return journal.flush();
 }
 

@@ -41,6 +41,7 @@ class Farm {
   // Returns their passes.
   Result<std::vector<std::string>> kill_jobs_of_removed_users();
   Result<void> hold_restored_jobs();
+  Result<void> lose_restored_attempts();
   Result<void> kill_jobs_of(const std::string& run_pass);
 
   Propagator propagator_;

@@ -14,6 +14,7 @@ enum class Table : char {
   last_job = 'n',      // -> the highest job id so far
   lead = 'e',          // -> how many reigns the epochs are ahead
   held_in = 'b',       // -> the last era for which the unfinished jobs were paused
+  lost_in = 'k',       // -> the last era for which the running attempts were given up
   unfinished = 'q',    // job -> Job
   finished = 'j',      // job -> Job
   child = 'c',         // job, a job that depends on it -> nothing

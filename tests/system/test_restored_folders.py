@@ -1,0 +1,58 @@
+"""Every server's whole folder is restored from a backup, on machines that remember nothing."""
+
+import subprocess
+
+from cluster import Cluster, ClusterTest, eventually
+from old_disks import forget_memory
+from test_accepting_old_data import FOUNDERS
+
+
+class RestoredFolders(ClusterTest):
+    shape = None
+
+    def restore(self, command: str) -> Cluster:
+        """The backup, $0, has /earlier. The cluster, $1, has /later too, and no witness of that is left."""
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "/earlier")
+        cluster.run("down")
+        subprocess.run(["cp", "-a", cluster.dir, cluster.root / "backup"], check=True)
+        cluster.run("up")
+        cluster.run("mkdir", "/later")
+        cluster.run("down")
+        subprocess.run(["sh", "-ec", command, cluster.root / "backup", cluster.dir], check=True)
+        forget_memory(cluster)
+        return cluster
+
+    def assert_waits(self, cluster: Cluster) -> None:
+        cluster.run("node", "start", *FOUNDERS, "--timeout", 1, status=None)
+        eventually(lambda: all("wick recover" in cluster.nodes()[name]["waiting_for"] for name in FOUNDERS))
+        cluster.error("ls", "/", "--timeout", 1)
+
+    def test_new_files_wait_through_restarts_until_they_are_accepted(self) -> None:
+        cluster = self.restore('rm -r "$1"; mkdir "$1"; tar -C "$0" -c . | tar -C "$1" -x')
+        self.assert_waits(cluster)
+        cluster.run("fault", "kill", *FOUNDERS)
+        self.assert_waits(cluster)
+        self.assertIn("may be lost", cluster.text("recover", *FOUNDERS, "--yes"))
+        self.assertGreater(cluster.json("submit", "--paused", "--", "true")["id"], 1 << 30)
+        # They are now the originals.
+        cluster.run("fault", "kill", *FOUNDERS)
+        forget_memory(cluster)
+        cluster.run("up")
+        self.assertEqual(cluster.text("ls", "/"), "earlier")
+
+    def test_so_do_files_that_are_written_in_place(self) -> None:
+        for options in ("-a", "-r"):
+            cluster = self.restore(f'rm -r "$1"/nodes/s?/data/replica/store; cp {options} "$0"/. "$1"')
+            self.assert_waits(cluster)
+            cluster.run("down")
+
+    def test_the_latest_data_may_move_to_another_disk_of_the_same_machine(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "/kept")
+        cluster.run("fault", "kill", *FOUNDERS)
+        for name in FOUNDERS:
+            subprocess.run(["sh", "-ec", 'cp -a "$0" "$0.new"; rm -r "$0"; mv "$0.new" "$0"',
+                            cluster.data(name)], check=True)
+        cluster.run("up")
+        self.assertEqual(cluster.text("ls", "/"), "kept")
