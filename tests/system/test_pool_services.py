@@ -47,8 +47,8 @@ print(service.capability(), flush=True)
 service.serve(handle)
 """
 
-# Operation 1 outlasts the program's default for sockets. Each handler needs longer than a lease to read a large
-# payload.
+# Operation 1 outlasts the program's default for sockets. Each handler needs longer than a lease to read a
+# large payload.
 SLOW = """
 import socket, time, wick, wick.gateway
 socket.setdefaulttimeout(0.2)
