@@ -35,7 +35,7 @@ enum class Code : uint8_t {
   too_large = 17,
   fenced = 18,      // The job attempt that made the call has been replaced.
   io = 19,          // The local machine refused something.
-  incomplete = 20,  // An operation on a whole tree stopped partway. What it had done stays done.
+  incomplete = 20,  // An operation of several changes stopped partway. What it had done stays done.
 
   // A server's answers to the calling kernel, which acts on them. `trans` never returns these.
   busy = 64,       // Not executed; try again soon.

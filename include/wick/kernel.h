@@ -1,8 +1,8 @@
 // The kernel: one request/reply transaction between threads anywhere in the cluster.
 //
-// A call ends in success, a definite error or `outcome_unknown`, and never executes twice. The kernel
-// finds the port, opens channels, repairs loss, follows redirections and waits out busy servers, so
-// callers write no retry loops of their own.
+// A call ends in success, a definite error or `outcome_unknown`, and never executes twice unless it is marked
+// as safe to repeat. The kernel finds the port, opens channels, repairs loss, follows redirections and waits
+// out busy servers, so callers write no retry loops of their own.
 #pragma once
 
 #include <array>

@@ -175,7 +175,7 @@ class Names {
   // this version, and by default must not exist.
   Result<Entry> hard_link(const Target& from, uint64_t serial, const Target& to, uint64_t if_version = 0);
 
-  // A directory's home entry goes only when the directory is empty, and destroys it.
+  // A directory's home entry goes only when the directory is empty. It can be restored from the history.
   Result<void> unlink(const Target& target, std::optional<uint64_t> if_version = std::nullopt,
                       Removal removal = Removal::any);
   Result<void> remove_tree(const Target& target);

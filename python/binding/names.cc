@@ -255,7 +255,7 @@ void bind_names(py::module_& module, ConnectionClass& connection) {
       .def("restore_tree", restore_tree, "target"_a, "within"_a = py::none(),
            "Brings back the names removed at or below it, or those of the last seconds. Returns how many.")
       .def("forget", forget, "target"_a, "recursive"_a = false,
-           "Gives up the name's earlier versions, so that their space comes back now.");
+           "Gives up the name's earlier versions, so that their space comes back soon.");
 }
 
 }  // namespace wick::python

@@ -35,7 +35,8 @@ std::string unshielded(std::string text) {
 constexpr Duration kTimeForResult = 250ms;
 
 std::string timeout_help(Timing timing) {
-  if (timing == Timing::if_given) return "the longest that the whole may take (default: as long as the job)";
+  if (timing == Timing::if_given)
+    return "the longest to wait, after which the job goes on (default: no limit)";
   return timing == Timing::whole ? "how long to wait for the cluster (default: 30s)"
                                  : "how long to wait for the cluster at each step (default: 30s)";
 }

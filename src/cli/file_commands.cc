@@ -124,7 +124,7 @@ Result<void> put_command(Command& command) {
   std::string local;
   std::string text;
   bool recursive = false;
-  command.flag("-r,--recursive", recursive, "make TARGET a copy of the tree LOCAL");
+  command.flag("-r,--recursive", recursive, "copy the tree LOCAL as TARGET, removing nothing there");
   command.argument("LOCAL", local, "the file to save; - for stdin");
   command.argument("TARGET", text, "its name, or a directory to put it in");
   command.parse();
@@ -147,7 +147,7 @@ Result<void> get_command(Command& command) {
   std::string text;
   std::string local;
   bool recursive = false;
-  command.flag("-r,--recursive", recursive, "make LOCAL a copy of the tree TARGET");
+  command.flag("-r,--recursive", recursive, "copy the tree TARGET as LOCAL, removing nothing there");
   command.argument("TARGET", text, "the file to fetch");
   command.argument("LOCAL", local, "its local name, or a folder to put it in; - for stdout");
   command.parse();

@@ -172,7 +172,9 @@ Result<void> priority_command(Command& command) {
   return with_job(
       command,
       [&](Client& client, const Capability& job) { return Jobs(client).set_priority(job, priority); },
-      [&] { command.argument("PRIORITY", priority, "among its owner's jobs, higher goes first"); });
+      [&] {
+        command.argument("PRIORITY", priority, "among its owner's jobs in one share, higher goes first");
+      });
 }
 
 Result<void> retry_command(Command& command) {
@@ -235,7 +237,7 @@ Result<void> signal_command(Command& command) {
 Result<void> drain_command(Command& command) {
   std::vector<std::string> names;
   bool undo = false;
-  command.argument("PROCESSOR", names, "its running tasks go on to their end");
+  command.argument("PROCESSOR", names, "its running tasks go on to their end, and its services move");
   command.flag("--undo", undo, "take it back, also if it was set aside");
   command.parse();
   return command.with_client([&](Client& client) {

@@ -32,7 +32,7 @@ Result<void> tag_command(Command& command) {
   std::string tag;
   std::vector<std::string> names;
   bool undo = false;
-  command.argument("TAG", tag, "such as gpu or houdini20");
+  command.argument("TAG", tag, "such as houdini20");
   command.argument("PROCESSOR", names, "it keeps the tag when it restarts");
   command.flag("--undo", undo, "take the tag away");
   command.parse();
