@@ -71,7 +71,7 @@ foreach(file ${system_tests})
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
 set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
-set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 32 faults in turn.
+set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 33 faults in turn.
 # These hold a lease of 0.2 s or time their commands, so they get a quiet machine.
 set_tests_properties(system.late_replies system.timeouts PROPERTIES PROCESSORS 16)
 # These mostly wait, so they start first.

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
+import needs
 import wick
 from record import TIMEOUT, Event, Failed, now
 
@@ -49,6 +50,15 @@ class Python:
     def __getattr__(self, name: str) -> Callable[..., Any]:
         return lambda *arguments, **keywords: self.do(getattr(self.w, name), *arguments, **keywords)
 
+    def submit(self, *arguments: Any, **keywords: Any) -> Any:
+        job = self.do(self.w.submit, *arguments, **keywords)
+        needs.add(lambda: processors_of(job))
+        return job
+
+    def spawn(self, processor: str, *arguments: Any, **keywords: Any) -> Any:
+        needs.add(lambda: [processor])
+        return self.do(self.w.spawn, processor, *arguments, **keywords)
+
     def put(self, path: str, data: bytes, if_version: int | None = None) -> int | None:
         return int(self.save(path, data, if_version=if_version).version)
 
@@ -63,8 +73,18 @@ class Python:
             raise Failed(f"unreadable:{failure.args[0]}", failure.args[1]) from None
 
 
+def processors_of(job: Any) -> list[str]:
+    """A task shows only its last attempt's. That is the one that counts if it has failed for good."""
+    try:
+        return [task.node if task.attempts == 1 or task.state == "failed" else needs.ANY_PROCESSOR
+                for task in Python.do(job.tasks)]
+    except Failed:
+        return [needs.ANY_PROCESSOR]
+
+
 class Command:
     def __init__(self, node: str, login: str = "") -> None:
+        needs.workstations.add(node)
         self.env = {**os.environ, "WICK_NODE": node, **({"WICK_LOGIN": login} if login else {})}
 
     def run(self, *words: str, data: bytes = b"") -> bytes:

@@ -93,7 +93,7 @@ def rekey(ground: Ground) -> Iterator[object]:
     shell(*words, env=ground.environment())
     scribes.log.note("rekeyed")
     scribes.wanted += TURNS_IN_A_STAGE
-    ground.harmed.add("network")
+    ground.harmed.update(ground.servers)
     yield seconds
     scribes.reread("capability", scribes.done[:4])
     scribes.reread("old login", scribes.done[:4], Command(scribes.node, old_login))
@@ -124,7 +124,6 @@ def going_back(ground: Ground) -> Iterator[object]:
     for name in ground.servers:
         remove_replica(ground, name)
         shell("mv", ground.folder / f"backup-{name}", ground.disks[name].folder / "replica")
-    ground.harmed.add("network")
     scribes.log.note("went_back")
     ground.start(ground.servers)
     yield None

@@ -66,10 +66,10 @@ def firewall(*rules: str, hook: str = "input") -> Iterator[None]:
     shell("nft", f"delete {table}")
 
 
-def side(ground: Ground) -> tuple[list[str], str]:
+def side(ground: Ground, names: list[str] | None = None) -> tuple[list[str], str]:
     busy = ground.crew.busy_workstations
-    names = victims(ground) + some(busy, len(busy) // 2)
-    ground.harmed.update(names, ["addresses"])
+    names = names or victims(ground) + some(busy, len(busy) // 2)
+    ground.cut.update(names)
     return names, "{" + ",".join(ground.nodes[name]["address"].partition(":")[0] for name in names) + "}"
 
 
@@ -338,7 +338,7 @@ def damaged_disk(ground: Ground) -> Iterator[object]:
 
 @fault
 def move_service(ground: Ground) -> Iterator[object]:
-    """The old instance is killed, paused or left running. No other fault begins while the move is timed."""
+    """The old instance is killed, paused or left running."""
     instances = ground.crew.instances
     service = random.choice(sorted(instances))
     old, fate = instances[service], random.choice([signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT])
@@ -350,6 +350,33 @@ def move_service(ground: Ground) -> Iterator[object]:
     yield service, fate.name
     old.kill()
     old.wait()
+
+
+@contextmanager
+def without_a_server(ground: Ground) -> Iterator[object]:
+    names, way = some(ground.mortal(ground.servers), 1), random.choice(["killed", "paused", "cut off"])
+    if way == "killed":
+        ground.kill(names)
+        yield way, names
+        ground.start(names)
+    elif way == "paused":
+        ground.signal(names, signal.SIGSTOP)
+        await_effect(lambda: is_frozen(ground.nodes[names[0]]["pid"]), f"pausing {names}")
+        yield way, names
+        ground.signal(names, signal.SIGCONT)
+    else:
+        inside = side(ground, names)[1]
+        with firewall(f"ip saddr {inside} ip daddr != {inside} drop",
+                      f"ip saddr != {inside} ip daddr {inside} drop"):
+            yield way, names
+
+
+@fault
+def move_service_during_a_fault(ground: Ground) -> Iterator[object]:
+    """The move is timed all the same, since the faults leave all that it needs."""
+    with (firewall(f"numgen random mod 100 < {(percent := random.choice([2, 10]))} drop"),
+          without_a_server(ground) as outer, move_service(ground) as inner):
+        yield percent, outer, inner
 
 
 @fault

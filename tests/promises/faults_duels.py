@@ -106,7 +106,7 @@ def duels(ground: Ground) -> Iterator[object]:
     log.note("client", nodes=[cut, other])
     all_duels, mounts = [Duel(log) for _ in range(DUELS)], [mount(cut) for _ in range(DUELS)]
     lost, address = random.choice(["daddr", "daddr", "saddr"]), ground.nodes[cut]["address"].partition(":")[0]
-    ground.harmed.update([cut, "addresses"])
+    ground.cut.add(cut)
     with (contextlib.closing(mount(other)) as locks, contextlib.closing(mount(other)) as rival,
           ThreadPoolExecutor(2 * DUELS) as threads):
         held = threads.map(lambda duel, own: duel.hold(own, mended), all_duels, mounts)

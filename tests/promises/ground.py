@@ -46,6 +46,7 @@ class Ground:
         self.log = Recorder(folder, "faults")
         self.spared: list[str] = []
         self.harmed: set[str] = set()  # By the present fault: nodes, and words for what harms all of them.
+        self.cut: set[str] = set()  # The nodes that it parts from all the others.
         self.groups: list[list[str]] = []
         self.further_disks = further_disks
         self.bays: dict[str, list[Disk]] = {}

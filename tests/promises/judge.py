@@ -14,13 +14,13 @@ from pathlib import Path
 from clocks import merged
 from judge_administration import membership, steering, users
 from judge_duels import duels
-from judge_failures import FAILURES, excuses, peaks, unnoticed
+from judge_failures import excuses, peaks, unnoticed
 from judge_levels import levels, table
 from judge_names import names
 from judge_operations import fleets, recovery, rekeying, upgrades
 from judge_storage import copies, disks, exercised, readers, starvation, third_copy_times
 from judge_writers import desks, drafts, locks, shuffles, steps
-from record import REACH_SECONDS, TIMEOUT, Event, only
+from record import FAILURES, REACH_SECONDS, TIMEOUT, Event, only
 
 Rule = Callable[[list[Event]], Iterator[str]]
 MOST_SHOWN = 12  # Of each rule's breaches.

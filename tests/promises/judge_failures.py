@@ -3,20 +3,20 @@
 These rules need the faults in the record, so a deployed cluster needs witnesses.
 """
 
+import errno
+import os
 from collections.abc import Iterator
 
-from record import REACH_SECONDS, Event, only
+from needs import ANY_PROCESSOR, on_processors
+from record import FAILURES, REACH_SECONDS, Event, only
 
-FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable",
-            "incomplete"}
 NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call",
               "destroy", "seal", "tidy", "stale_condition"}
 SMALL_SAVES = {"put", "put_source", "enter", "fill_folder", "claim"}
 NEED_NO_ROOM = {"read", "get", "get_source", "page", "lines", "remove", "remove_source", "destroy", "call"}
-ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger",
-                 "pool-turns", "pool-rows", "pool-deaths", "stepper", "declarer", "leaver", "tenant",
-                 "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts", "tiler",
-                 "toolchain", "habits"}
+READ_NO_FILES = NAMES_ONLY | SMALL_SAVES | {"job", "segment", "free", "steer", "drain", "dependants"}
+# Their clients, or those whom they call, hold leases, which 2 s of silence end.
+UNDER_LEASES = {"call", "append", "claim", "locker", "inserter", "dier", "growing_log", "desk", "duel"}
 PLANNED = {"restart", "clock_jump", "retire_server", "add_groups", "retire_disk", "upgrade_some_servers",
            "upgrade_all_servers"}
 WHOLE_PROGRAMS = {"locker", "inserter", "growing_log"}  # A lock or a draft that is lost shows only later.
@@ -28,34 +28,50 @@ def failures(events: list[Event]) -> list[Event]:
     return [event for event in events if event.get("outcome") in outcomes]
 
 
-def on_processors(call: Event) -> bool:
-    return not ON_PROCESSORS.isdisjoint([call["op"], call["who"].partition(".")[0]])
+def takes_servers(servers: set[str], fault: Event, call: Event) -> bool:
+    """Whether the call cannot do without all of those."""
+    # That is two servers or more, so it also holds if fewer than two are left to save a file on.
+    if any(2 * len(servers.intersection(members)) > len(members) for members in fault["groups"]):
+        return True
+    # A new file that is sent at once can go to any two servers.
+    if call["op"] in READ_NO_FILES or call.get("sent_at_once") or "space" in fault["harmed"]:
+        return False
+    if "holders_before" in call:
+        return servers >= set(call["holders_before"]).intersection(fault["servers"])
+    return len(servers.intersection(call.get("holders", servers))) > 1  # They may hold both copies of a file.
+
+
+def needs_quick_answers(call: Event) -> bool:
+    """Once one of its calls has timed out, a mount waits only a second. The benchmark never waits long."""
+    return (call["end"] - call["start"] > REACH_SECONDS or os.strerror(errno.EIO) in call.get("said", "")
+            or on_processors(call) or call["op"] in {*UNDER_LEASES, "peak_call"})
+
+
+def is_server(name: str) -> bool:
+    return name[0] == "s" and name[1:].isdigit()
 
 
 def hinders(fault: Event, call: Event, nodes: list[str]) -> bool:
-    """Whether the manual lets this fault fail that call, which was made on or to those nodes."""
-    harmed = set(fault["harmed"])
-    servers = {name for name in harmed if name[0] == "s" and name[1:].isdigit()}
-    # That is two servers or more, so it also holds if fewer than two are left to save a file on.
-    majority = any(2 * len(servers.intersection(members)) > len(members) for members in fault["groups"])
+    """Whether this fault took something that the call needed, which was made on or to those workstations."""
+    harmed, cut = set(fault["harmed"]), set(fault.get("cut", []))
+    down = set(filter(is_server, harmed))
     if call["outcome"] == "stale":  # An exclusive create loses its name only if its mount was silent.
-        return not harmed.isdisjoint(["network", "addresses", call["who"]])
+        return not harmed.isdisjoint(["network", call["who"]]) or bool(cut)
     if "space" in harmed or call["outcome"] == "no_space":
-        return "space" in harmed and majority and (on_processors(call) or call["op"] not in NEED_NO_ROOM)
-    if "network" in harmed or call.get("service") in harmed or call["who"] in harmed:
+        return ("space" in harmed and takes_servers(down, fault, call)
+                and (on_processors(call) or call["op"] not in NEED_NO_ROOM))
+    # A bad network still delivers, so it takes only time.
+    if "network" in harmed and needs_quick_answers(call):
         return True
-    if "addresses" in harmed and (not nodes or not harmed.isdisjoint(nodes)):
+    processors = set(call.get("processors", [ANY_PROCESSOR]) if on_processors(call) else [])
+    if ANY_PROCESSOR in processors:
+        processors.update(name for name in harmed | cut if name[0] == "p")
+    if not harmed.isdisjoint([call.get("service"), call["who"], *processors]):
         return True
-    if on_processors(call):
-        return len(servers) > 1 or any(name[0] == "p" for name in harmed)
-    # A new file that is sent at once can go to any two servers.
-    if call["op"] in NAMES_ONLY | SMALL_SAVES or call.get("sent_at_once"):
-        return majority
-    if "holders_before" in call:
-        return majority or servers >= set(call["holders_before"]).intersection(fault["servers"])
-    if "holders" in call:
-        return majority or len(servers.intersection(call["holders"])) > 1
-    return len(servers) > 1  # They may hold both copies of a file.
+    servers = set(filter(is_server, cut.union(fault.get("servers", []), *fault["groups"])))
+    sides = {name in cut for name in [*nodes, *processors]} if nodes else {False, bool(cut)}
+    return any(takes_servers(down | (servers - cut if inside else servers & cut), fault, call)
+               for inside in sides)
 
 
 def excuses(events: list[Event]) -> Iterator[str]:

@@ -21,7 +21,8 @@ def third_copy_times(events: list[Event]) -> Iterator[float]:
 
 
 def copies(events: list[Event]) -> Iterator[str]:
-    saved, harms = saves(events), [fault for fault in only(events, "fault") if fault["harmed"]]
+    saved = saves(events)
+    harms = [fault for fault in only(events, "fault") if fault["harmed"] or fault.get("cut")]
     for look in only(events, "holders"):
         since = look["end"] - THIRD_COPY_SECONDS
         if len(set(look["servers"])) < 3 and saved[look["file"]]["end"] < since and not any(

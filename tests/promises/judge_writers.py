@@ -4,7 +4,8 @@ import bisect
 from collections import defaultdict
 from collections.abc import Iterator
 
-from judge_failures import hinders, on_processors
+from judge_failures import hinders
+from needs import on_processors
 from record import REACH_SECONDS, Event, only
 
 

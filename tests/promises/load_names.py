@@ -93,7 +93,7 @@ def burst(log: Recorder, steps: list[tuple[str, str]], submit: Callable[[str], A
     for way, name, data in plan.values():
         if way != "read":
             log.note("put", name=name, value=digest(bytes.fromhex(data)), start=job["start"],
-                     outcome="unknown")
+                     outcome="unknown", processors=job.get("processors", []))
 
 
 def bursts(log: Recorder, door: Python) -> Steps:

@@ -8,6 +8,7 @@ import time
 import uuid
 from pathlib import Path
 
+import needs
 from doors import Command, Python
 from record import TIMEOUT, Event, Failed, Recorder, Steps, digest
 
@@ -152,9 +153,10 @@ def jobs(log: Recorder, door: Python) -> Steps:
 def segments(log: Recorder, door: Python) -> Steps:
     while True:
         data = random.randbytes(random.choice([1, 5000, 200_000]))
-        made = []
+        made, chosen = [], []
         with log.call("segment", value=digest(data), reads=[]) as event:
-            node = random.choice(door.processor_names() or ["p0"])
+            chosen.append(node := random.choice(door.processor_names() or ["p0"]))
+            needs.add(chosen.copy)
             made.append(segment := door.create_segment(len(data), node=node))
             door.write(segment, 0, data)
             event["reads"].append(digest(door.read(segment)))
@@ -170,6 +172,7 @@ def segments(log: Recorder, door: Python) -> Steps:
         for capability in made:
             # Whatever fault has lost the object since it was made excuses this.
             with log.call("free", start=event["start"]):
+                needs.add(chosen.copy)
                 door.destroy(capability)
         yield 10
 

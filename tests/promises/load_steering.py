@@ -8,6 +8,7 @@ import uuid
 from pathlib import Path
 from typing import Any
 
+import needs
 import wick
 from doors import Python
 from load_drafts import new_folder, sizes
@@ -54,9 +55,23 @@ def counter(log: Recorder, door: Python) -> Steps:
     door.save(f"{folder}/count", b"0")
     job = door.submit(program("counter"), cwd=folder, service=True)
     capability = insist(lambda: door.do(job.logs).decode().split(), "the service's start")[0]
+    homes: dict[int, str] = {}  # Of each attempt.
+    answered = 1  # The last attempt that did.
 
     def place() -> str:
         return str(door.do(job.tasks)[0].node)
+
+    def note_home() -> int:
+        task = door.do(job.tasks)[0]
+        if task.state == "running":
+            homes[task.attempts] = task.node
+        return int(task.attempts)
+
+    def homes_since_the_last_answer() -> list[str]:
+        try:
+            return [homes.get(attempt, needs.ANY_PROCESSOR) for attempt in range(answered, note_home() + 1)]
+        except Failed:
+            return [needs.ANY_PROCESSOR]
 
     def move(processor: str) -> None:
         try:
@@ -75,12 +90,16 @@ def counter(log: Recorder, door: Python) -> Steps:
                         with log.call("drain"):
                             move(processor)
             with log.call("count") as event:
+                needs.add(homes_since_the_last_answer)
                 try:
                     event["number"], event["attempt"] = map(int, door.call(capability, 0).split())
                 except Failed as failure:
                     if failure.args[0] == "handler_failed":  # It could not save its state.
                         raise Failed("unknown", failure.args[1]) from None
                     raise
+            if (answered := event.get("attempt", answered)) not in homes and "attempt" in event:
+                with contextlib.suppress(Failed):
+                    note_home()
             yield 3
     finally:
         job.kill()

@@ -13,12 +13,16 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import needs
+
 Event = dict[str, Any]
 Steps = Generator[int, None, None]  # A client: between its steps, it yields how many beats to rest.
 now = time.monotonic
 TIMEOUT = 8.0  # Of every call, but for those through a mount.
 REACH_SECONDS = 5  # Promise 5.
 BEAT = 0.03
+FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable",
+            "incomplete"}
 
 
 class Failed(Exception):
@@ -35,16 +39,22 @@ class Recorder:
         self.file = os.open(folder / "record" / f"{who}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
     def note(self, op: str, **facts: Any) -> None:
+        if facts.get("outcome") in {*FAILURES, "stale"} and needs.workstations:
+            facts.setdefault("nodes", sorted(needs.workstations))
         os.write(self.file, json.dumps({"who": self.who, "op": op, "end": now(), **facts}).encode() + b"\n")
 
     @contextmanager
     def call(self, op: str, **facts: Any) -> Iterator[Event]:
         """Records the block as one call. It adds what it learns to the event, and may fail."""
         event = {"start": now(), "outcome": "ok", **facts}
-        try:
-            yield event
-        except Failed as failure:
-            event["outcome"], event["said"] = failure.args
+        with needs.gathering() as places:
+            try:
+                yield event
+            except Failed as failure:
+                event["outcome"], event["said"] = failure.args
+                event.setdefault("end", now())
+        if event["outcome"] in FAILURES and needs.on_processors({"op": op, "who": self.who}):
+            event["processors"] = sorted({name for place in places for name in place()})
         self.note(op, **event)
 
 

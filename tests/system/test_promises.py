@@ -234,16 +234,36 @@ class Excuses(unittest.TestCase):
     """The fault holds from 10 to 20 s. There is one group of five servers, and a sixth server."""
 
     def excused(self, harmed: str, op: str, start: float = 12, end: float = 19, **facts: Any) -> bool:
-        fault = {"op": "fault", "start": 10, "undone": 20, "harmed": harmed.split(),
+        """The nodes after a bar are cut off."""
+        harmed, _, cut = harmed.partition("|")
+        fault = {"op": "fault", "start": 10, "undone": 20, "harmed": harmed.split(), "cut": cut.split(),
                  "groups": [["s0", "s1", "s2", "s3", "s4"]]}
         call = {"op": op, "who": "python", "outcome": "timeout", "start": start, "end": end, "nodes": ["w0"]}
         return not any(judge.excuses([fault, {**call, **facts}]))
 
     def test_a_name_needs_a_majority_a_file_one_of_two_servers_and_a_job_its_processor(self) -> None:
         for op, borne, too_much in [("rename", "s0 s1 s5 p0", "s0 s1 s2"), ("read", "s0 p0", "s0 s5"),
-                                    ("job", "s0", "p0"), ("peak_call", "addresses w1", "addresses w0")]:
+                                    ("job", "s0", "p0"), ("peak_call", "| w1", "| w0")]:
             self.assertFalse(self.excused(borne, op), op)
             self.assertTrue(self.excused(too_much, op), op)
+
+    def test_a_job_needs_only_its_own_processors(self) -> None:
+        for harmed, excused in [("p0", False), ("| p0", False), ("s0 s1", False), ("p1", True),
+                                ("| p1", True), ("s0 s1 s2", True)]:
+            self.assertEqual(self.excused(harmed, "job", processors=["p1"]), excused, harmed)
+        self.assertFalse(self.excused("p0 p1", "steer", processors=[]))
+        self.assertTrue(self.excused("s0 s1", "crowd", processors=["p1"]))
+
+    def test_the_side_that_has_the_majority_must_go_on(self) -> None:
+        for harmed, excused in [("| w0 s0 s1 s2", False), ("| w1 s0 s1", False), ("| w0 s0 s1", True),
+                                ("| w1 s0 s1 s2", True), ("s0 | w0 s0 s1 s2", True), ("s2 | s0 s1", True)]:
+            self.assertEqual(self.excused(harmed, "rename"), excused, harmed)
+
+    def test_a_bad_network_takes_only_time_and_leases(self) -> None:
+        for op in ("read", "put", "rename", "create"):
+            self.assertFalse(self.excused("network", op, end=14, outcome="unavailable"), op)
+            self.assertTrue(self.excused("network", op), op)
+        self.assertTrue(self.excused("network", "locker", end=14))
 
     def test_a_small_new_file_and_a_destruction_need_only_a_majority(self) -> None:
         for op, facts in [("create", {"sent_at_once": True}), ("destroy", {})]:
@@ -268,7 +288,7 @@ class Excuses(unittest.TestCase):
         self.assertFalse(self.excused("s0 s1 s2", "put", outcome="no_space"))
 
     def test_an_exclusive_create_loses_its_name_only_if_its_mount_was_cut_off_or_frozen(self) -> None:
-        for harmed, excused in [("addresses w0", True), ("python", True), ("s0 s1 s2 space", False)]:
+        for harmed, excused in [("| w0", True), ("python", True), ("s0 s1 s2 space", False)]:
             self.assertEqual(self.excused(harmed, "claim", outcome="stale"), excused, harmed)
 
     def test_a_fault_excuses_nothing_before_it_or_long_after(self) -> None:
