@@ -13,6 +13,17 @@ group had no majority.
 be proved while one is silent. Tying receipts to one group would need a new format and synchronous links. The wait only
 delays erasing.
 
+**Tried.** With silent groups passed over, the waiting `mkdir` went through. But a file whose last link had been made there was reclaimed, and a path's version fell.
+`tests/directory/silent_group_test.cc` now holds both cases. The other groups see exactly what they would if that link or version had never been made, so any
+fix must tell them before each such change is acknowledged. These ways were weighed, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Holders remember each group's last listing | It frees only what is destroyed by hand. A name that expires still needs every group's debts |
+| A file's leader remembers which groups have verified its capability | Losing three servers also replaces many leaders. Storing it costs every link a second commit |
+| Collect the floor of a vacated name soon after the rename | It costs a commit for each folder that is renamed, and does not help `mv a b; mkdir a` within the outage |
+| Each group leases a ceiling for its versions from another | Every group would then depend on that one |
+
 **Cost.** Disk space, for the length of the outage.
 
 **Test.** `Space.ErasingGoesOnWhileServersKeepRestarting` in `tests/file`, and
