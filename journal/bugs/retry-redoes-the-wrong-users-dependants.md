@@ -8,6 +8,9 @@
 
 **Fix.** The call carries the caller's run pass.
 
-**Cost.** A call without a pass still means the owner's dependants. Refusing it broke workstations that are one release behind.
+**Wrong guesses.** Refusing a call without that pass broke workstations of 0.3.0, and taking it for the owner's left the bug to them. Every call already shows a pass to be
+admitted, and that now decides.
+
+**Cost.** None.
 
 **Test.** `tests/run/retries_test.cc`

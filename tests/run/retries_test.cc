@@ -31,8 +31,10 @@ TEST(Retries, OneThatCanQueueNothingChangesNothing) {
 
 TEST(Retries, DependantsAreTheCallersAndNotTheOwners) {
   Studio::test({.processors = 1}, [](Studio& studio) {
-    Jobs ann(studio.add_user("ann"));
-    Jobs bob(studio.add_user("bob"));
+    const Client as_ann = studio.add_user("ann");
+    const Client as_bob = studio.add_user("bob");
+    Jobs ann(as_ann);
+    Jobs bob(as_bob);
     const Capability render = must(ann.submit(studio.command(lasting(0s))));
     const Capability hers = must(ann.submit(studio.command(lasting(0s)), {.after = {render}}));
     const Capability his = must(bob.submit(studio.command(lasting(0s)), {.after = {render}}));
@@ -45,10 +47,16 @@ TEST(Retries, DependantsAreTheCallersAndNotTheOwners) {
     proto::JobChange of_last_release;
     of_last_release.set_action(proto::JobChange::REDO);
     of_last_release.set_dependants(true);
-    must(proto::RunStub(studio.cluster.client().session.kernel())
-             .change(render, of_last_release, {studio.now() + 30s}));
-    EXPECT_EQ(studio.status_of(hers), 0);
-    EXPECT_EQ(studio.history(hers).size(), 2);
+    const auto attempts_after_retry_by = [&](const Client& user) {
+      SimCluster& cluster = studio.cluster;
+      const auto session =
+          must(Session::open(cluster.loop(), cluster.address(), {.pass = user.login.run_pass}));
+      must(proto::RunStub(session->kernel()).change(render, of_last_release, {studio.now() + 30s}));
+      EXPECT_EQ(studio.status_of(hers) + studio.status_of(his), 0);
+      return std::vector{studio.history(hers).size(), studio.history(his).size()};
+    };
+    EXPECT_EQ(attempts_after_retry_by(as_bob), (std::vector<size_t>{1, 3}));
+    EXPECT_EQ(attempts_after_retry_by(as_ann), (std::vector<size_t>{2, 3}));
   });
 }
 

@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration kPassCheckTime = 5s;
 
-Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto::JobChange& change) {
+Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto::JobChange& change,
+                                         uint64_t caller) {
   if (job.finished()) WICK_TRY(farm.jobs.require_room(job.record.account(), job.tasks.size()));
   stored::Order order;
   order.set_action(change.action() == proto::JobChange::REDO ? stored::Order::REDO : stored::Order::RETRY);
@@ -19,8 +20,8 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
   order.set_dependants(change.dependants());
   const bool everyone = !change.admin_pass().empty();
   if (!everyone && change.run_pass().empty()) {
-    // A workstation may be one release behind, and does not then say who calls.
-    order.set_account(job.record.account());
+    // A workstation that is one release behind sends no pass but that of the call itself.
+    order.set_account(caller);
   } else {
     const Capability pass =
         WICK_TRY(Capability::from_wire(everyone ? change.admin_pass() : change.run_pass()));
@@ -40,7 +41,8 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
 
 }  // namespace
 
-Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change) {
+Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change,
+                            uint64_t caller) {
   // Anyone may stop a removed user's job, but nothing may set it going.
   if (change.action() != proto::JobChange::KILL && change.action() != proto::JobChange::PAUSE) {
     const Result<void> owner = check_pass(farm.context.session, job->record.run_pass(), ObjectKind::run_pass);
@@ -60,7 +62,7 @@ Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const p
       return farm.steering.begin(job, order);
     case proto::JobChange::RETRY:
     case proto::JobChange::REDO:
-      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change)));
+      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change, caller)));
     case proto::JobChange::PAUSE:
     case proto::JobChange::RESUME:
       job->record.set_paused(change.action() == proto::JobChange::PAUSE);

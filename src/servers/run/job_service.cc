@@ -246,7 +246,8 @@ Result<proto::LogPiecePage> JobService::list_log_pieces(Call& call, const proto:
 Result<proto::TaskCount> JobService::change(Call& call, const proto::JobChange& change) {
   const auto [farm, job] = WICK_TRY(subject(call));
   proto::TaskCount count;
-  count.set_tasks(WICK_TRY(change_job(*farm, job, change)));
+  const uint64_t caller = sequence_of(call.pass.value_or(call.capability).object);
+  count.set_tasks(WICK_TRY(change_job(*farm, job, change, caller)));
   count = WICK_TRY(farm->journal.answer(call, count));
   // The call waits, so that the caller's next look also finds the effects on the job's children.
   farm->steering.wait_until_settled(*job);
