@@ -217,7 +217,7 @@ class OneDraftTest(MountTest):
             os.rename(self.a / "link/f", self.a / "link/g")
             file.write(b"er")
         with open(self.a / "real/removed", "wb", buffering=0):
-            self.assertCountEqual(os.listdir(self.a / "link"), ["g", "removed"])
+            self.assertCountEqual(shell("ls -A link", self.a).split(), ["g", "removed"])
             os.unlink(self.a / "link/removed")
         self.assertEqual({path.name: path.read_text() for path in (self.b / "real").iterdir()},
                          {"g": "newer"})
