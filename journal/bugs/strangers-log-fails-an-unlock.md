@@ -6,7 +6,9 @@
 
 **Cause.** An unlock saves every open log, and gave any of their refusals to the unlocker.
 
-**Fix.** Only the logs of the holder and its children can fail it so.
+**Fix.** Only the holder's own logs, and those that its children have closed, can fail it so.
+
+**Wrong guess.** That any log of a child is the holder's. A viewer that the holder had started then failed it in the same way.
 
 **Cost.** None.
 

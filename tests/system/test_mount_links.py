@@ -4,7 +4,7 @@ import os
 import time
 import unittest
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -59,6 +59,12 @@ class Links(MountTest):
         shell("mkdir -p other/d; touch other/d/f", self.a)
         self.cluster.run("ln", f"{self.name}/other", f"{self.name}/assets/1/other")
         self.expect_no_harm()
+
+    @known_bug("names that a walk has found behind a link are removed if they are given as arguments")
+    def test_or_a_shell_passes_the_names_on(self):
+        before = shell(LOOK, self.b)
+        shell("rm $(find shot/assets -name a -path '*/1/*') || :", self.a)
+        self.assertEqual(shell(LOOK, self.b), before)
 
     def test_ordinary_work_there_may_remove(self):
         script = """cp -r assets/1 shot/assets/copy; ls -lR shot > /dev/null; touch shot/assets/{x,y}.o

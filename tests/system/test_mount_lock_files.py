@@ -114,6 +114,16 @@ class LockFiles(MountTest):
             self.assertEqual(writer("log.write(b'two')"), "ok")
             self.assertEqual(holder("fcntl.flock(lock, fcntl.LOCK_UN)"), outcome)
 
+    def test_nor_for_that_of_a_program_which_it_has_started(self):
+        shell("""mkdir logs; echo one > logs/log; exec 9> lock; flock 9
+                 coproc { exec 9>&- 3>> logs/log; rm -r "$1/logs"; echo two >&3; echo; read; }
+                 read <&${COPROC[0]}; flock -u 9""", self.a, self.b)
+
+    def test_a_holders_changes_keep_their_order_through_an_old_and_a_new_descriptor(self):
+        shell("""exec >> log; echo one; sync log; flock "$1/log" sh -c 'echo two >> "$0/log"' "$1"
+                 (flock 9; : > log; echo three; sync /dev/stdout; flock -u 9) 9>> log""", self.a, self.b)
+        self.assertEqual((self.b / "log").read_text(), "three\n")
+
     def test_an_unlock_fails_if_what_was_written_under_the_lock_was_dropped(self):
         (self.a / "f").write_text("old")
         writer, idle = Holder(self, self.a), Holder(self, self.a)

@@ -18,6 +18,7 @@
 #include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
+#include "mount/locks/refresh.h"
 #include "protocol/saving.h"
 
 namespace wick::mount {
@@ -136,13 +137,16 @@ void add_place(Tree& tree, std::vector<Place>& places, const InodeRef& inode) {
   if (inode->parent && has_new_bytes(*inode)) tree.output_times.note_change(places.back());
 }
 
-Result<void> settle_links(Tree& tree, const auto& first, const auto&... /*rest*/) {
-  if constexpr (std::is_same_v<decltype(first), const InodeRef&>) return HardLinks(tree).settle(*first);
+Result<void> settle_file(Tree& tree, const auto& first, const auto&... /*rest*/) {
+  if constexpr (std::is_same_v<decltype(first), const InodeRef&>) {
+    WICK_TRY(save_other_drafts(tree, *first));
+    return HardLinks(tree).settle(*first);
+  }
   return {};
 }
 
 Result<void> before_change(Tree& tree, const auto&... arguments) {
-  WICK_TRY(settle_links(tree, arguments...));
+  WICK_TRY(settle_file(tree, arguments...));
   if (tree.outputs.empty()) return {};
   std::vector<Place> places;
   (add_place(tree, places, arguments), ...);

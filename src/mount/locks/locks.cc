@@ -54,6 +54,11 @@ Takers takers_for(const Tree& tree, pid_t asker, const Inode& locked, uint64_t h
   return {asker, opener, parent};
 }
 
+bool is_written_by(const Writing& writing, const std::set<pid_t>& processes) {
+  return std::ranges::any_of(writing.writers.processes(),
+                             [&](pid_t each) { return processes.contains(each); });
+}
+
 bool has_shared_range(const LockRanges& held) {
   return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
@@ -415,7 +420,7 @@ void Locks::share_drafts(const Inode& locked, pid_t process) const {
 }
 
 // An unlock promises that what its holder has written is saved.
-Result<void> Locks::check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const {
+Result<void> Locks::check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) {
   for (const std::shared_ptr<Writing>& writing : open) {
     if (writing->spoiled() && writing->spoiled_at().parent && is_written_by(*writing, processes))
       return fail(writing->failure());
@@ -423,17 +428,7 @@ Result<void> Locks::check_not_spoiled(const OpenDrafts& open, const std::set<pid
   return {};
 }
 
-// For a log, their children count too.
-bool Locks::is_written_by(const Writing& writing, const std::set<pid_t>& processes) const {
-  const Writers& writers = writing.writers;
-  const auto is_child = [&](pid_t writer) {
-    return tree_.processes.is_or_descends_from(writer, [&](pid_t each) { return processes.contains(each); });
-  };
-  return std::ranges::any_of(processes, [&](pid_t process) { return writers.includes(process); }) ||
-         (writers.is_log() && std::ranges::any_of(writers.processes(), is_child));
-}
-
-// Any log may have lines from a child of the holder that has ended. But it may be a stranger's, so an outage
+// Any log may have lines from a child of the holder. But it may be a stranger's, so an outage
 // only puts its save off, and a refusal is left to its writers. The holder's own have been saved by now.
 Result<void> Locks::publish_logs(const OpenDrafts& open) {
   std::vector<InodeRef> logs = tree_.drafts.open_files();

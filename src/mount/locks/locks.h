@@ -112,8 +112,7 @@ class Locks {
   std::vector<InodeRef> read_under_locks(pid_t process) const;
   static bool is_memory_of(const LockedFile& file, const Holder& holder);
   void share_drafts(const Inode& locked, pid_t process) const;
-  Result<void> check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const;
-  bool is_written_by(const Writing& writing, const std::set<pid_t>& processes) const;
+  static Result<void> check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes);
   Result<void> publish_logs(const OpenDrafts& open);
   OpenDrafts open_now() const;
   void keep_from_late_naming(const Inode& inode) const;

@@ -197,6 +197,25 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
   return {};
 }
 
+Result<void> save_other_drafts(Tree& tree, const Inode& inode) {
+  if (!inode.parent || !inode.writing || inode.unpublished()) return {};
+  std::vector<InodeRef> versions = tree.inodes.at_name(*inode.parent, inode.entry.name);
+  std::erase_if(versions, [&](const InodeRef& each) { return each->serial != inode.serial; });
+  if (versions.size() < 2) return {};
+  bool is_any_locked = false;
+  bool is_locked = false;
+  tree.locks.for_each_held([&](const FileLock& lock, const LockRanges&, const Inode&) {
+    is_any_locked = true;
+    is_locked |= lock.serial() == inode.serial;
+  });
+  for (const InodeRef& other : versions) {
+    const bool is_under_lock =
+        is_locked || (is_any_locked && other->entry.capability == inode.entry.capability);
+    if (is_under_lock && other.get() != &inode && other->unpublished()) WICK_TRY(tree.drafts.sync(*other));
+  }
+  return {};
+}
+
 Result<void> give_stored_number(Tree& tree, Inode& inode) {
   Semaphore::Held turn;
   if (inode.entry.version == 0) {

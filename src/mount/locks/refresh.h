@@ -23,6 +23,9 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.
 Result<void> give_stored_number(Tree& tree, Inode& inode);
+// A lock can bring two inodes to one version, and its holder may write through both. So before one gets a
+// draft, the other's is saved, which keeps the changes in their order. Blocks.
+Result<void> save_other_drafts(Tree& tree, const Inode& inode);
 // Has Linux drop any stale pages, and take the present size.
 Result<void> tell_linux(Tree& tree, Inode& inode);
 
