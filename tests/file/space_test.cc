@@ -1,4 +1,5 @@
 // Space comes back, and never from a file that somebody can still reach.
+#include "client/files/file_cache.h"
 #include "file/file_testing.h"
 #include "wick/names.h"
 
@@ -146,24 +147,32 @@ TEST(Space, ALargeDraftOutlivesAPauseThoughOtherServersHaveALittleOfIt) {
 }
 
 TEST(Space, ASmallDraftThatHasLeftTheCacheOutlivesALongPause) {
-  bool kept = false;
-  SimCluster cluster(2);
-  cluster.run([&] {
-    sim::Machine& desk = cluster.machine("w0");
-    desk.start([&] {
-      Fresh writer(cluster, desk.loop(), {.file_cache_bytes = 1 << 20});
-      const auto draft = writer.files().draft();
-      must(draft->write(0, random_bytes(1, 20 * kChunk)));
-      desk.loop().sleep_until(kNever);
+  for (const size_t cache_bytes : {1 << 20, 64 << 20}) {
+    SCOPED_TRACE(cache_bytes);
+    SimCluster cluster(2);
+    cluster.run([&] {
+      const std::string data = random_bytes(1, 20 * kChunk);
+      std::optional<Result<File>> saved;
+      sim::Machine& desk = cluster.machine("w0");
+      desk.start([&] {
+        Fresh writer(cluster, desk.loop(), {.file_cache_bytes = cache_bytes});
+        const auto draft = writer.files().draft();
+        must(draft->write(0, data));
+        desk.loop().sleep_for(2s);
+        writer.client().session.file_cache().chunks.set_capacity(1 << 20);
+        desk.loop().sleep_for(1min);
+        const Result<Upload> upload = draft->upload();
+        saved = upload ? writer.files().commit(*upload) : fail(upload.error());
+      });
+      cluster.loop().sleep_for(3s);
+      desk.pause();
+      cluster.loop().sleep_for(7min);
+      desk.resume();
+      ASSERT_TRUE(cluster.eventually([&] { return saved.has_value(); }));
+      ASSERT_TRUE(succeeded(*saved));
+      EXPECT_TRUE(has_two_good_copies(cluster, {**saved, data}));
     });
-    cluster.loop().sleep_for(3s);
-    desk.pause();
-    cluster.loop().sleep_for(7min);
-    kept = volume_bytes(cluster) > 20 * kChunk;
-    desk.resume();
-  });
-  if (!kept)
-    GTEST_SKIP() << "expected failure: an upload of under 16 MiB waits only five minutes for its writer";
+  }
 }
 
 TEST(Space, ALargeUploadGoesSoonAfterItsWriterHasDied) {

@@ -32,6 +32,7 @@ class FileCache {
   files::Holds holds;
   files::SmallStores small_stores;
   files::DraftMemory draft_memory;
+  size_t spare_bytes = 0;  // What uploads keep of the chunks that they have sent.
   files::GroupChoice groups;
   // Each draft holds a copy from its upload until it has been saved.
   std::shared_ptr<void> saves_in_progress = std::make_shared<int>();

@@ -21,6 +21,7 @@ constexpr size_t kHeadStart = 32;
 constexpr Duration kTimeToSendAChunk = 2ms;
 constexpr size_t kCompleteWidth = 32;
 constexpr size_t kBorrowWidth = 4;
+constexpr size_t kMostSpareBytes = 64 << 20;
 constexpr Duration kRosterCheckPeriod = 1s;
 // A server that misses more has been silent for about as long as the servers wait before they copy its files.
 constexpr int kMostUnansweredKeeps = 3;
@@ -52,6 +53,7 @@ Staging::Staging(const Client& client, std::string secret, const Places& preferr
       keeper_(client.session.loop()) {}
 
 Staging::~Staging() {
+  drop_spares();
   for (const Copy& copy : copies_) {
     if (!copy.chunks.empty()) release(copy);
   }
@@ -203,6 +205,21 @@ void Staging::share_with(const OpenFile& file, Positions chunks) {
   shared_ = std::move(chunks);
 }
 
+// The cache mostly has the same buffers, but may drop them.
+void Staging::keep_spare(const Chunk& chunk) {
+  FileCache& cache = client_.session.file_cache();
+  is_large_ = is_large_ || puts_ >= kChunksInALargeUpload ||
+              cache.spare_bytes + chunk.bytes.size() > std::min(cache.chunks.capacity() / 2, kMostSpareBytes);
+  if (is_large_) return drop_spares();
+  if (spares_.emplace(chunk.hash, chunk.bytes).second) cache.spare_bytes += chunk.bytes.size();
+}
+
+void Staging::drop_spares() {
+  for (const Bytes& bytes : spares_ | std::views::values)
+    client_.session.file_cache().spare_bytes -= bytes.size();
+  spares_.clear();
+}
+
 Result<void> Staging::put(const Chunk& chunk) {
   Loop& loop = client_.session.loop();
   if (keeper_.size() == 0) {
@@ -210,6 +227,7 @@ Result<void> Staging::put(const Chunk& chunk) {
     keeper_.spawn([this] { keep_two_copies(); });
   }
   ++puts_;
+  keep_spare(chunk);
   const Race race = WICK_TRY(plan_race(0));
   const std::pair<Copy*, Copy*> relay = choose_relay(race);
   bool head_answered = false;
@@ -249,6 +267,7 @@ std::vector<Candidate> Staging::sources_of(const Hash& hash) const {
 
 Result<Bytes> Staging::get(const Hash& hash) {
   if (const auto found = unconfirmed_.find(hash); found != unconfirmed_.end()) return found->second;
+  if (const auto found = spares_.find(hash); found != spares_.end()) return found->second;
   if (auto cached = client_.session.file_cache().chunks.find(ChunkKey::unsaved(hash)))
     return std::move(*cached);
   if (const auto shared = shared_.find(hash); shared != shared_.end()) {

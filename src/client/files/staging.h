@@ -34,7 +34,7 @@ inline constexpr uint64_t kChunksBeforeALongStream = 128;
 inline constexpr std::string_view kMakingRoom =
     "the disks are full, and third copies are giving way; try again soon";
 
-// A writer cannot send an upload again that is larger than the smallest cache.
+// A writer keeps the chunks of a smaller upload, while it has room, so that it can send them again.
 inline constexpr size_t kChunksInALargeUpload = 64;
 
 // Whether a commit failed because its upload had been lost or had expired, with time left to upload it again.
@@ -71,8 +71,9 @@ class Staging : public std::enable_shared_from_this<Staging> {
   // As `seal`, but the result can seal it again for as long as this object lives. A `shared_ptr` must own
   // this object.
   Result<Upload> seal_renewably(uint64_t size, std::vector<Hash> stored, std::vector<Chunk> rest);
+  // Whether this writer could not send it all again.
+  bool is_large() const { return is_large_; }
   // Whether so much has been put that the rest is best handled in batches, and kept out of caches.
-  bool is_large() const { return puts_ >= kChunksInALargeUpload; }
   bool is_long_stream() const { return puts_ > kChunksBeforeALongStream; }
   // Once sealing has begun, an upload takes no more chunks.
   bool sealed() const { return sealed_; }
@@ -94,6 +95,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
   // Whether so much has been sent that it is worth waiting longer for the servers that have it.
   bool is_stream() const { return puts_ + shared_.size() > 8; }
+  void keep_spare(const Chunk& chunk);
+  void drop_spares();
   Result<void> follow_roster();
   Result<std::vector<Candidate>> candidates();
   Result<Race> plan_race(size_t more_bytes);
@@ -126,6 +129,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::optional<OpenFile> lender_;
   Positions shared_;
   std::unordered_map<Hash, Bytes, FirstWord> unconfirmed_;
+  std::unordered_map<Hash, Bytes, FirstWord> spares_;  // All that has been put, unless it is large.
+  bool is_large_ = false;
   bool sealed_ = false;
   uint64_t puts_ = 0;
   RelayChoice relay_choice_;
