@@ -1,6 +1,6 @@
 """In an outage a close fails after one timeout, and not after one for each of its steps."""
 
-import time
+import select
 
 from mounts import MountTest
 from test_mount_locks import Holder
@@ -9,17 +9,22 @@ TIMEOUT = 10
 
 
 class CloseTimeouts(MountTest):
-    def check(self, before, during):
-        mount, folder = self.new_mount("w0", "--timeout", f"{TIMEOUT}s")
+    def caller(self, timeout):
+        mount, folder = self.new_mount("w0", "--timeout", f"{timeout}s")
         mount.statuses.append(123)
-        writer = Holder(self, folder)
-        self.assertEqual(writer(before), "ok")
+        return Holder(self, folder)
+
+    def check(self, before, during):
+        """The close must end before one call that has twice its timeout."""
+        writer, slower = self.caller(TIMEOUT), self.caller(2 * TIMEOUT)
+        self.assertEqual([writer(before), slower("pass")], ["ok", "ok"])
         self.cluster.run("fault", "partition", "w0")
         self.addCleanup(self.cluster.run, "fault", "heal")
         self.assertEqual(writer(during), "ok")
-        began = time.monotonic()
-        self.assertEqual(writer("f.close()"), "ETIMEDOUT")
-        self.assertLess(time.monotonic() - began, 2 * TIMEOUT)
+        slower.begin("os.mkdir('folder')")
+        writer.begin("f.close()")
+        first = select.select([writer.process.stdout, slower.process.stdout], [], [])[0]
+        self.assertEqual([writer.answer(), first], ["ETIMEDOUT", [writer.process.stdout]])
 
     def test_behind_a_logs_own_save(self):
         self.check("f = open('log', 'ab', 0); os.fsync(f)", "import time; f.write(b'line'); time.sleep(3)")
