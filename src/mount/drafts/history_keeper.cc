@@ -5,6 +5,7 @@
 
 #include "client/files/hash_tree.h"
 #include "mount/drafts/late_log.h"
+#include "mount/drafts/local_copy.h"
 #include "mount/fuse/detached.h"
 #include "protocol/retry.h"
 
@@ -72,14 +73,15 @@ struct HistoryKeeper::Case {
     return work.draft->upload();
   }
 
-  void save(const Client& client, Work& work, bool patient) {
+  // False if the servers do not have it.
+  bool save(const Client& client, Work& work, bool patient) {
     const auto patiently = [&](const auto& attempt) {
       return retry({client.session.loop(), kRetryPause}, std::cref(attempt),
                    [&](const Error& error) { return patient && may_pass(error); });
     };
     if (work.late_log && patiently([&] { return work.late_log->save(client); })) {
       remedy = "it has been saved since";
-      return;
+      return true;
     }
     const Entry& entry = work.entry;
     for (const Home& home : work.homes) {
@@ -93,8 +95,15 @@ struct HistoryKeeper::Case {
                                   kept->version)
                     : "it could not be kept in the history either: " + kept.error().message;
       if (kept && work.is_partial) remedy += ", but not the parts that the servers no longer have";
-      if (kept || (kept.error().code != Code::not_found && kept.error().code != Code::bad_capability)) return;
+      if (kept || (kept.error().code != Code::not_found && kept.error().code != Code::bad_capability))
+        return kept.has_value();
     }
+    return false;
+  }
+
+  void save_locally(LinuxLoop& loop, const Work& work) {
+    const auto path = keep_local_copy(loop, *work.draft, work.entry.name);
+    remedy += path ? "; what was written is in " + quoted_name(path->native()) : "; " + path.error().message;
   }
 
   std::string text() const { return fmt::format("{}; {}", cause, remedy); }
@@ -133,7 +142,8 @@ void HistoryKeeper::keep(const Inode& inode) {
     work.late_log.emplace(inode);
   client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
                                       for_job = for_job_, ended = ended_]() mutable {
-    one->save(client, work, ended.use_count() < kMostWaiting);
+    if (!one->save(client, work, ended.use_count() < kMostWaiting) && !for_job && work.draft)
+      one->save_locally(loop, work);
     if (!for_job)
       run_detached(loop, Instant(), [said = one->text()] { syslog(LOG_WARNING, "%s", said.c_str()); });
     std::exchange(ended, nullptr)->notify_all();
