@@ -37,6 +37,7 @@ Result<Entry> entry_from(proto::NameEntry&& wire) {
               .links = wire.links(),
               .link_set = wire.link_set()};
   entry.end_unseen = wire.end_unseen();
+  entry.interim = wire.interim();
   // The name is checked because anyone can serve a port, and programs join these names to local paths.
   WICK_TRY(check_name(entry.name));
   if (entry.kind != EntryKind::symlink) entry.capability = WICK_TRY(Capability::from_wire(wire.capability()));

@@ -132,6 +132,7 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_changed(entry.changed());
   out.set_links(entry.links());
   out.set_end_unseen(entry.end_unseen());
+  out.set_interim(entry.interim());
   out.set_link_set(entry.link().set());
   out.set_outdated(entry.outdated());
 }
