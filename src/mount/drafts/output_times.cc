@@ -1,5 +1,6 @@
 #include "mount/drafts/output_times.h"
 
+#include <filesystem>
 #include <ranges>
 
 #include "client/claims/name_claim.h"
@@ -73,6 +74,29 @@ void OutputTimes::note_change(const Place& place) {
   if (own_.size() < kMostOwn) own_.insert(place.key());
 }
 
+void OutputTimes::note_listing(const InodeRef& directory) {
+  if (!tree_.outputs.empty()) listed_.try_emplace(directory->entry.capability.object, directory);
+}
+
+// A wildcard that found the job's sources in this folder would now find other files with their endings too.
+Result<int64_t> OutputTimes::last_addition(const InodeRef& directory, const Folder& folder) const {
+  const auto ending_of = [](const std::string& name) { return std::filesystem::path(name).extension(); };
+  std::set<std::filesystem::path> endings;
+  for (const std::string& name : folder.sources | std::views::keys) endings.insert(ending_of(name));
+  endings.erase("");
+  int64_t latest = INT64_MIN;
+  if (endings.empty()) return latest;
+  WICK_TRY(Names(tree_.client).list({folder.capability}, [&](const Entry& entry) {
+    const Place place = {directory, entry.name};
+    if (entry.modified > latest && endings.contains(ending_of(entry.name)) &&
+        !folder.sources.contains(entry.name) && entry.changed >= began_ && !own_.contains(place.key()) &&
+        !tree_.outputs.covers(place))
+      latest = entry.modified;
+    return Result<void>();
+  }));
+  return latest;
+}
+
 int64_t OutputTimes::last_edit() {
   const std::map<uint64_t, Folder> folders = std::exchange(folders_, {});
   std::vector<std::pair<const Capability*, const std::pair<const std::string, Source>*>> sources;
@@ -94,6 +118,10 @@ int64_t OutputTimes::last_edit() {
         latest = std::max(latest, is_same_kind && source.kind == EntryKind::file ? now->modified : INT64_MAX);
         return {};
       });
+  for (const auto& [object, directory] : std::exchange(listed_, {})) {
+    if (const auto folder = folders.find(object); known && folder != folders.end())
+      latest = std::max(latest, last_addition(directory, folder->second).value_or(INT64_MAX));
+  }
   return known ? latest : INT64_MAX;
 }
 

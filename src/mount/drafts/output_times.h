@@ -1,9 +1,9 @@
 // The time with which a declared output appears, which is long after its last write.
 //
 // For `make`, it must be newer than whatever was built from the old version meanwhile, and older than any
-// source that was edited meanwhile. A claim on the name tells whether anybody has looked at the old version.
-// If so, the output gets the time of its commit, unless a file that the job read has changed since the last
-// write. It is then out of date itself, and its rebuilding brings the rest up to date.
+// source that was edited meanwhile. A claim on the name tells whether anybody has seen the old version, or
+// its absence. If so, the output gets the time of its commit, unless a file that the job read has changed
+// since the last write. It is then out of date itself, and its rebuilding brings the rest up to date.
 #pragma once
 
 #include <map>
@@ -24,11 +24,12 @@ class OutputTimes {
 
   // Before the job starts.
   void begin();
-  // Before the first change to an output that has an old version. Blocks, but not for long.
+  // Before the first change to an output. Blocks, but not for long.
   void watch(const Place& output);
   // For a file or symlink that the job may read, and for a name to which it gives other contents.
   void note_read(const Inode& inode);
   void note_change(const Place& place);
+  void note_listing(const InodeRef& directory);
 
   // Just before the held drafts are named. Blocks. Whoever looks at them from now on waits for `end`.
   void stamp(std::span<const InodeRef> held);
@@ -55,6 +56,7 @@ class OutputTimes {
   bool has_chosen_time(const Inode& inode) const;
   // The latest time of a source that has changed since it was read.
   int64_t last_edit();
+  Result<int64_t> last_addition(const InodeRef& directory, const Folder& folder) const;
 
   Tree& tree_;
   int64_t began_ = 0;
@@ -63,6 +65,7 @@ class OutputTimes {
   std::map<PlaceKey, Watch> watches_;
   // By object number. It has no limit, since any source that was left out could have been edited.
   std::map<uint64_t, Folder> folders_;
+  std::map<uint64_t, InodeRef> listed_;
   size_t sources_ = 0;
   std::set<PlaceKey> own_;
 };

@@ -41,7 +41,7 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
   for (const Place& output : outputs) {
     // A rename between an output and another name changes both at once.
     tree.dropped_outputs.note(output, has_old_version(tree, output), changes_others);
-    if (has_old_version(tree, output)) tree.output_times.watch(output);
+    tree.output_times.watch(output);
   }
   if (!changes_others) return {};
   tree.output_intents.before_other_change();
