@@ -147,6 +147,30 @@ class OpenFilesCases(MountTest):
             self.do("|f.close()")
             self.check(log="head later")
 
+    def test_nor_does_renaming_a_file_that_is_not_known_to_be_a_log(self):
+        for before in ("printf old > log", "printf old >> log", "true"):
+            for move in ("os.rename('new', 'log')", "os.close(os.dup(f.fileno())); os.system('mv new log')"):
+                shell(f"rm -f log; {before}", self.b)
+                self.do(f"|f = open('new', 'wb', 0); f.write(b'head '); {move}")
+                shell("printf 'later ' >> log", self.b)
+                self.do("|f.close()")
+                self.check(log="head later ")
+
+    def test_such_a_file_goes_on_as_a_shared_log(self):
+        self.do("|f = open('new', 'wb', 0); f.write(b'head '); os.rename('new', 'log')")
+        shell("printf 'one ' >> log", self.b)
+        self.do("|os.fsync(f)")
+        shell("printf 'two ' >> log", self.b)
+        self.do("|f.write(b'tail'); f.close()")
+        self.check(log="head one two tail")
+
+    def test_but_it_replaces_a_version_that_is_no_log(self):
+        for end in ("f.close()", "os.fsync(f); f.close()"):
+            self.do("|f = open('new', 'wb', 0); f.write(b'ours'); os.rename('new', 'f')")
+            shell("printf 'ours or theirs' > f", self.b)
+            self.do(f"|{end}")
+            self.check(f="ours")
+
     def test_a_backup_that_is_made_during_a_rewrite_has_the_good_version(self):
         shell("printf good > frame; printf older > backup", self.b)
         self.do("|f = open('frame', 'wb', 0); f.write(b'half'); os.close(os.dup(f.fileno()))",
@@ -154,6 +178,14 @@ class OpenFilesCases(MountTest):
         self.check(backup="good")
         self.do(KILL)
         self.check(backup="good")
+
+    def test_so_has_a_hard_link(self):
+        for end, frame in (("|f.write(b' and half'); f.close()", "half and half"), (KILL, "good")):
+            shell("rm -f *; printf good > frame", self.b)
+            self.do("|f = open('frame', 'wb', 0); f.write(b'half')", "os.link('frame', 'backup')")
+            self.check(frame="good", backup="good")
+            self.do(end)
+            self.check(frame=frame, backup="good")
 
     def test_a_draft_hides_no_change_of_its_name(self):
         for way, change in (("r+b", "mv f g; printf new > f"), ("wb", "mv f g; printf new > f"),
@@ -206,6 +238,15 @@ class OpenFilesCases(MountTest):
         self.do("idle = open('f', 'r+')",
                 "|f = open('f', 'r+b', 0); f.truncate(0); os.close(os.dup(f.fileno())); f.write(b'x')", KILL)
         self.check(f="good")
+
+    def test_nor_does_its_own_second_open(self):
+        for empty in ("open('f', 'wb').close()", "g = open('f', 'r+b'); g.truncate(0); g.close()"):
+            shell("printf good > f", self.b)
+            self.do(f"|f = open('f', 'r+b', 0); {empty}")
+            self.check(f="good")
+            self.do("|f.write(b'x')", KILL)
+            self.check(f="good")
+            self.new_driver()
 
     def test_a_draft_shows_again_once_its_file_is_back(self):
         shell("printf old > f", self.b)

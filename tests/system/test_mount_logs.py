@@ -28,6 +28,17 @@ class SharedLogTest(MountTest):
     def read_lines(self, path: Path) -> Lines:
         return Lines(path.read_bytes().splitlines(keepends=True))
 
+    def test_an_appender_that_never_pauses_does_not_shut_another_out(self) -> None:
+        self.cluster.run("fault", "net", "--delay", "10ms")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        done = self.cluster.scratch / "done"
+        script = 'for _ in {1..200}; do [ -e "$1" ] && exit; echo busy >> log; done; echo starved'
+        with ThreadPoolExecutor() as threads:
+            busy = threads.submit(shell, script, self.a, done)
+            eventually((self.b / "log").exists)
+            shell('for _ in 1 2 3; do echo other >> log; done; touch "$1"', self.b, done)
+        self.assertEqual((busy.result(), self.read_lines(self.a / "log")[b"other\n"]), ("", 3))
+
     def test_lines_of_any_size_stay_whole_and_reach_a_follower(self) -> None:
         def write(seed: int, log: int) -> Lines:
             chance, written = random.Random(seed), Lines()

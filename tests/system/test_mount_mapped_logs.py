@@ -5,6 +5,7 @@ import os
 import re
 import unittest
 
+from cluster import known_bug
 from mounts import MountTest
 
 LINUX = [int(part) for part in re.findall(r"\d+", os.uname().release)]
@@ -30,6 +31,12 @@ class MappedLogsTest(MountTest):
                 self.assertEqual(os.pread(self.reader, 99, 0), expected)
                 if word == b"two":
                     os.fsync(self.writer)
+
+    @known_bug("a reader's own mapping misses the stores of a writer that mapped the log later")
+    def test_so_has_the_readers_own_mapping(self):
+        with mmap.mmap(self.reader, 0, prot=mmap.PROT_READ) as read, mmap.mmap(self.writer, 0) as written:
+            written[:3] = read[:3].upper()
+            self.assertEqual(read[:], b"OLD\n")
 
     def test_the_readers_own_mapping_has_what_is_written_back(self):
         with mmap.mmap(self.reader, 0, prot=mmap.PROT_READ) as read, mmap.mmap(self.writer, 0) as written:

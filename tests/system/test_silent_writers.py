@@ -7,7 +7,6 @@ import subprocess
 import unittest
 
 from cluster import eventually
-from dashboard import Dashboard
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 from test_mount_writers import MAPPER
@@ -21,22 +20,14 @@ class SilentWriters(MountTest):
         return self.cluster.json("stat", f"{self.name}/frame")
 
     def test_an_empty_file_whose_writer_has_not_begun_replaces_nothing(self):
-        web = Dashboard(self.cluster)
-        self.addCleanup(web.close)
-
-        def lapses_told():
-            return sum(count for name, count in web.metrics().items() if "claims_amended_total" in name)
-
         for last_close in (False, True):
             (self.b / "frame").write_text("old")
-            before = lapses_told()
             mount, folder = self.new_mount("w0")
             with open(folder / "frame", "w") as frame:
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=frame)
             self.addCleanup(child.wait)
             self.addCleanup(child.stdin.close)
             self.addCleanup(mount.process.send_signal, signal.SIGCONT)
-            eventually(lambda: lapses_told() > before)
             if last_close:
                 self.cluster.run("fault", "net", "--delay", "50ms")
                 self.addCleanup(self.cluster.run, "fault", "heal")

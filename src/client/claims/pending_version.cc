@@ -64,7 +64,7 @@ proto::RecallReply PendingVersion::recalled(const proto::RecallRequest& request)
   return reply;
 }
 
-Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options) {
+Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options, bool is_still_open) {
   if (!claim_) {
     claim_ =
         std::make_unique<Claim>(client_, Claim::Handlers{std::bind_front(&PendingVersion::recalled, this)});
@@ -77,10 +77,10 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   name_calls::write_edit(client_.session.loop(), change, edit, bulk);
   *edit.mutable_claim() = claim_->terms();
   edit.mutable_claim()->set_staged(!on_recall_);
-  edit.mutable_claim()->set_lapses(lapses_);
+  edit.mutable_claim()->set_lapses(lapses_ || is_still_open);
   edit.mutable_claim()->set_number(++number_);
   watch_ = nullptr;
-  outlived_close_ = false;
+  outlived_close_ = is_still_open;
   saved_.reset();
   saved_with_ = options;
   quiet_spell_ = client_.session.name_cache().quiet_spell(directory_);

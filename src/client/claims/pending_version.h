@@ -45,8 +45,9 @@ class PendingVersion {
   // so, the servers name the version before that change.
   void go_first_if(std::function<bool()> is_closed) { is_closed_ = std::move(is_closed); }
 
-  // Checks the options' conditions now, and takes the place of what was saved before.
-  Result<File> save(const Upload& upload, const NameOptions& options);
+  // Checks the options' conditions now, and takes the place of what was saved before. The version of a
+  // file that `is_still_open` lapses, as after `note_outlived_close`.
+  Result<File> save(const Upload& upload, const NameOptions& options, bool is_still_open = false);
   // Names what was last saved. If the servers have done so, or a later change has taken its place, the name
   // is left alone and the call succeeds.
   Result<Entry> publish(const NameOptions& options);

@@ -7,6 +7,7 @@
 #include "mount/behind/behind.h"
 #include "mount/drafts/footing.h"
 #include "mount/drafts/write_calls.h"
+#include "mount/fuse/open_files.h"
 #include "mount/fuse/request.h"
 #include "protocol/outage.h"
 
@@ -25,6 +26,8 @@ bool is_inside(const Inode& inode, const Inode& directory) {
 }
 
 Error writer_killed() { return {Code::io, "its writer was killed"}; }
+
+bool replaces_a_version(const Inode& inode) { return inode.entry.version != 0 || inode.writing->hides_entry; }
 
 // Whether only processes that inherited it keep a pending version from being named. Blocks.
 bool is_closed_by_writers(const InodeRef& inode) {
@@ -222,12 +225,23 @@ void Drafts::note_returned_opens(Inode& inode, uint64_t handle, pid_t thread) {
 
 // Linux starts an append at the size that it knows. If that is the mount's, any other offset is the
 // program's, as with `RWF_NOAPPEND`.
-bool Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
+Result<bool> Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
   if (write.kind != WriteKind::appended) return false;
-  if (write.offset == inode.entry.size) return true;
+  Writing& writing = *inode.writing;
+  if (write.offset == inode.entry.size) {
+    if (write.offset == 0 && !writing.truncators.empty())
+      writing.stale_sizes.note_first_append(processes_, request.thread(), client_.deadline());
+    return true;
+  }
   if (inode.agreed_size == inode.entry.size) return false;
+  const std::optional<bool> seen = is_appending(processes_, request.thread(), client_.deadline());
   // A thread that was interrupted may have been seen in its next call. As an append, its write is undone.
-  return is_appending(processes_, request.thread(), client_.deadline()) || request.is_answered();
+  if (request.is_answered()) return true;
+  if (seen == false) return false;
+  if (!seen && !writing.truncators.empty() && !writing.stale_sizes.includes(write.offset))
+    return fail(Code::io, "Linux does not say where the write belongs");
+  writing.stale_sizes.note(write.offset + write.data.size());
+  return true;
 }
 
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
@@ -243,7 +257,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   }
   const auto turn = take_turn(loop_, inode);
   note_returned_opens(inode, write.handle, request.thread());
-  const bool appends = is_append(inode, request, write);
+  const bool appends = WICK_TRY(is_append(inode, request, write));
   Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
   const uint64_t offset = appends ? inode.entry.size : write.offset;
   const bool adds_to_log = offset == draft->size() && (appends || writing->writers.is_log());
@@ -272,7 +286,24 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   if (agreed && request.see_through() && writing->truncators.empty()) inode.agreed_size = inode.entry.size;
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
+  if (write.kind == WriteKind::mapped) cover_unmapping(inode);
   return offset;
+}
+
+// `munmap` sends no FLUSH, but waits for its pages. So other machines must ask for the draft before the first
+// of them is answered.
+void Drafts::cover_unmapping(Inode& inode) {
+  Writing& writing = *inode.writing;
+  if (behind_ != nullptr || !writing.may_be_closed || writing.pending_version || inode.was_locked ||
+      writing.lost_lock || writing.writers.is_log() || !may_publish(inode))
+    return;
+  // A descriptor that is still open will bring another FLUSH.
+  writing.may_be_closed = false;
+  if (writing.writers.any_has_it_open()) return;
+  // After a failure the draft must still take the other pages. Its release meets the failure again.
+  writing.may_be_closed |= save_as_pending(inode, true).has_value();
+  // A later close must save it again, as a version that does not lapse.
+  if (writing.is(DraftState::pending)) writing.become(DraftState::changed);
 }
 
 Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_t handle) {
@@ -281,12 +312,23 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
   note_returned_opens(inode, handle, thread);
+  if ((handle & kTruncatingHandle) != 0 && size == 0) {
+    writing.stale_sizes.note_truncation(inode.entry.size, !writing.truncators.empty(), loop_.now());
+  }
   const bool was_saved = writing.is(DraftState::saved);
   Draft* draft = WICK_TRY(begin_change(inode, thread));
-  if (was_saved && (handle & kTruncatingHandle) == 0) writing.resized_by = handle;
+  // A process that has opened the file twice may go on to write it through the other handle.
+  const auto is_its_other = [&](uint64_t other) {
+    return other != handle && thread != 0 &&
+           processes_.process_of(opener_in(other)) == processes_.process_of(thread);
+  };
+  if (was_saved && (handle & kTruncatingHandle) == 0 &&
+      (writing.writers.is_log() || std::ranges::none_of(inode.write_handles, is_its_other)))
+    writing.resized_by = handle;
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
-  writing.edits.reset();
+  writing.extended_to = size > draft->size() ? size : 0;
+  if (writing.extended_to == 0) writing.edits.reset();
   writing.appender.reset();
   return end_change(inode, draft->truncate(size));
 }
@@ -444,18 +486,31 @@ bool Drafts::start_over(Inode& inode) {
 std::vector<InodeRef> Drafts::open_files() const { return values_of(open_); }
 
 Result<void> Drafts::flush(Inode& inode, pid_t thread) {
+  if (inode.writing) inode.writing->may_be_closed = true;
   WICK_TRY(save_at_close(inode, thread));
   const auto is_empty_and_pending = [&] {
     return behind_ == nullptr && inode.writing && inode.writing->is(DraftState::pending) &&
            inode.entry.size == 0;
   };
   if (!is_empty_and_pending()) return {};
+  // A child that is in `execve` cannot be looked at until its own close has had the turn.
+  const uint64_t look = ++inode.writing->looks_for_keepers;
+  const bool keeps_copy = is_kept_open(inode, thread);
   const auto turn = take_turn(loop_, inode);
-  const bool keeps_copy = thread != 0 && processes_.any_writes_to({thread}, inode.number);
-  if (!is_empty_and_pending()) return {};
+  if (!is_empty_and_pending() || inode.writing->looks_for_keepers != look) return {};
   if (keeps_copy) return inode.writing->pending_version->note_outlived_close();
   return inode.writing->pending_version->note_empty_close(
       [this, file = inode.weak_from_this(), thread] { return has_outlived_close(file, thread); });
+}
+
+// The search is wider if there is a version to lose.
+bool Drafts::is_kept_open(const Inode& inode, pid_t closer) const {
+  if (closer == 0) return false;
+  if (!replaces_a_version(inode)) return processes_.any_writes_to({closer}, inode.number);
+  const std::vector<pid_t> writers = inode.writing->writers.processes();
+  std::set<pid_t> holders = processes_.with_descendants({processes_.process_of(closer)});
+  holders.insert(writers.begin(), writers.end());
+  return processes_.any_writes_to(std::move(holders), inode.number);
 }
 
 // A close that was the last queues the release before it returns. It has returned once its thread is at rest.
@@ -484,8 +539,9 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     if (close == Close::not_last) return {};
     if (behind_ != nullptr && !may_publish(inode)) return {};
     WICK_TRY(wait_for_append(inode, client_.deadline()));
-    if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode) &&
-        !writing->appender && (writing->resized_by == 0 || writing->handles == 1)) {
+    if (behind_ != nullptr && !writing->pending_version && !writing->renamed_over &&
+        behind_->covers_close(inode) && !writing->appender &&
+        (writing->resized_by == 0 || writing->handles == 1)) {
       writing->close_covered = true;
       publisher_.stamp(inode, publisher_.wall_time());
       return {};
@@ -493,6 +549,10 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     wait_for_releases();
     recall_others(inode);
   }
+  // An empty file's writer may not have begun.
+  const bool is_unbegun = behind_ == nullptr && close == Close::by_writer && !is_log &&
+                          inode.entry.size == 0 && inode.unpublished() && replaces_a_version(inode) &&
+                          is_kept_open(inode, thread);
 
   const auto turn = WICK_TRY(take_turn_to_save(inode));
   if (writing->spoiled()) return fail(writing->failure());
@@ -505,14 +565,21 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     return close == Close::by_writer && behind_ == nullptr ? fail(writer_killed()) : Result<void>();
   }
   Result<void> saved = check_servers_after_wait(inode, began);
-  if (saved) saved = save_closed(inode);
+  if (saved) saved = save_closed(inode, is_unbegun && inode.entry.size == 0);
   if (!saved) writing->failed_close = saved.error();
   if (!saved && processes_.closer(thread).has_descriptors) writing->was_refused(saved.error());
   return saved;
 }
 
+Result<void> Drafts::save_as_pending(Inode& inode, bool is_still_open) {
+  const std::weak_ptr<Inode> file = inode.weak_from_this();
+  return publisher_.save_as_pending(
+      inode, [this, file] { recalled(file); }, [file] { return is_closed_by_writers(file.lock()); },
+      behind_ != nullptr, is_still_open);
+}
+
 // Makes other machines see the draft, or ask for it, by the time of its release.
-Result<void> Drafts::save_closed(Inode& inode) {
+Result<void> Drafts::save_closed(Inode& inode, bool is_still_open) {
   Writing& writing = *inode.writing;
   writing.heed_lost_lock();
   if (writing.writers.is_log() || !writing.draft || writing.lost_lock)
@@ -527,10 +594,7 @@ Result<void> Drafts::save_closed(Inode& inode) {
       writing.pending_version->may_have_lapsed())
     writing.become(DraftState::changed);
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
-  const std::weak_ptr<Inode> file = inode.weak_from_this();
-  Result<void> saved = publisher_.save_as_pending(
-      inode, [this, file] { recalled(file); }, [file] { return is_closed_by_writers(file.lock()); },
-      behind_ != nullptr);
+  Result<void> saved = save_as_pending(inode, is_still_open);
   // The lock may have been lost while the reply was on its way, and the release could tell nobody.
   if (saved && writing.lost_lock) return finish(inode);
   writing.close_covered = saved.has_value();
@@ -617,7 +681,8 @@ Result<void> Drafts::release(Inode& inode) {
   const std::optional<Error>& earlier = failures_.first();
   if (behind_ != nullptr && earlier && is_outage(*earlier) && may_publish(inode))
     failures_.spoil(inode, DraftState::failed, {earlier->code, "the servers did not answer"});
-  if (behind_ != nullptr && (may_publish(inode) ? !behind_->queued().save(inode) : writing->spoiled()))
+  if (behind_ != nullptr &&
+      (may_publish(inode) ? writing->renamed_over || !behind_->queued().save(inode) : writing->spoiled()))
     behind_->queue().flush();
   // Withdrawing the version of its last close would show the old file until the mapping's pages were saved.
   if (behind_ == nullptr && writing->pending_version && writers.outlived_by_mapping() && may_publish(inode))
@@ -666,7 +731,7 @@ void Drafts::judge(Inode& inode, bool in_time) {
   if (!inode.unpublished() || !inode.parent || writers.is_log()) return;
   if (!in_time) {
     failures_.spoil(inode, DraftState::unfinished, {Code::io, "the job was stopped"});
-  } else if (writers.interrupted() || (inode.writing->closing && !for_job_ && writers.mapper_was_killed())) {
+  } else if (writers.interrupted() || (inode.writing->closing && !for_job_ && writers.died_unannounced())) {
     failures_.spoil(inode, DraftState::unfinished, writer_killed());
   }
 }
@@ -710,6 +775,11 @@ void Drafts::adopt(Inode& inode) {
 }
 
 void Drafts::moved(Inode& inode) {
+  if (inode.writing) inode.writing->renamed_over.reset();
+  if (may_publish(inode) && inode.entry.version == 0 && inode.writing->handles > 0 && inode.writing->draft) {
+    if (Result<void> noted = publisher_.note_rename(inode); !noted)
+      failures_.spoil(inode, DraftState::failed, std::move(noted).error());
+  }
   cover_close_again(inode);
   if (!inode.writing || !inode.writing->is(DraftState::held) || !may_publish(inode)) return;
   if (Result<void> published = publisher_.publish(inode); !published) {

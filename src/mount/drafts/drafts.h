@@ -145,7 +145,7 @@ class Drafts {
  private:
   Result<void> check_servers_after_wait(const Inode& inode, Instant began);
   Result<void> wait_for_append(Inode& inode, Instant deadline);
-  bool is_append(const Inode& inode, const Request& request, const Write& write) const;
+  Result<bool> is_append(const Inode& inode, const Request& request, const Write& write) const;
   Result<Draft*> begin_change(Inode& inode, pid_t thread);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;
@@ -155,7 +155,10 @@ class Drafts {
   void judge(Inode& inode, bool in_time);
   Result<void> save_at_close(Inode& inode, pid_t thread);
   bool has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer);
-  Result<void> save_closed(Inode& inode);
+  bool is_kept_open(const Inode& inode, pid_t closer) const;
+  void cover_unmapping(Inode& inode);
+  Result<void> save_as_pending(Inode& inode, bool is_still_open);
+  Result<void> save_closed(Inode& inode, bool is_still_open = false);
   void cover_close_again(Inode& inode);
   Result<void> finish(Inode& inode, bool outlasts_outage = false);
   void refuse_rivals();

@@ -45,15 +45,20 @@ bool is_ahead_of(const std::optional<Entry>& current, const Inode& inode) {
   return footing == Footing::by_appends ? writing.writers.is_log() : footing != Footing::none;
 }
 
-Result<std::unique_ptr<Draft>> with_appends(const Client& client, const std::optional<Entry>& base,
-                                            Draft& lines, uint64_t from) {
+Result<void> add_lines(Draft& draft, Draft& lines, uint64_t from) {
   constexpr size_t kStep = 1 << 20;
-  const std::optional<File> file = base.transform(&Entry::file);
-  std::unique_ptr<Draft> merged = Files(client).draft(file ? &*file : nullptr);
   for (uint64_t offset = from; offset < lines.size(); offset += kStep) {
     const Bytes bytes = WICK_TRY(lines.read(offset, kStep));
-    WICK_TRY(merged->write(merged->size(), bytes.view()));
+    WICK_TRY(draft.write(draft.size(), bytes.view()));
   }
+  return {};
+}
+
+Result<std::unique_ptr<Draft>> with_appends(const Client& client, const std::optional<Entry>& base,
+                                            Draft& lines, uint64_t from) {
+  const std::optional<File> file = base.transform(&Entry::file);
+  std::unique_ptr<Draft> merged = Files(client).draft(file ? &*file : nullptr);
+  WICK_TRY(add_lines(*merged, lines, from));
   return merged;
 }
 

@@ -33,6 +33,8 @@ void GrowingLogs::watch() {
         const std::shared_ptr<Writing> writing = inode->writing;
         if (!writing || !writing->is(DraftState::changed) || !drafts_.may_publish(*inode)) continue;
         writing->writers.ask_opener();
+        if (writing->writers.outlived_by_mapping())
+          saves.spawn([writing] { writing->writers.look_for_mapper(); });
         if (writing->writers.is_log() && !std::exchange(writing->save_due, true))
           saves.spawn([this, inode, writing] {
             std::ignore = publish_so_far(inode);

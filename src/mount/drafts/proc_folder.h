@@ -10,6 +10,8 @@
 #include <array>
 #include <charconv>
 #include <climits>
+#include <iterator>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -105,6 +107,11 @@ class ProcFolder {
         found.push_back(number);
     }
     return found;
+  }
+
+  std::vector<pid_t> children(pid_t process, pid_t thread) const {
+    std::istringstream text(read(process, fmt::format("task/{}/children", thread)));
+    return {std::istream_iterator<pid_t>(text), {}};
   }
 
  private:

@@ -20,6 +20,7 @@ constexpr Duration kPatienceWithProc = 1s;
 constexpr Duration kThreadStaysFor = 50ms;
 
 constexpr int kMostAncestors = 64;
+constexpr size_t kMostDescendants = 64;
 
 // The numbers in a `stat` file, by their place in proc(5).
 class StatColumns {
@@ -49,15 +50,19 @@ class StatColumns {
 // program with threads and an `exit` from one of them. Then this gives nothing.
 std::optional<int> death_signal(const ProcFolder& proc, pid_t thread, std::string_view status) {
   const StatColumns own(proc.read(thread, fmt::format("task/{}/stat", thread)));
-  if (!own.was_signalled() || own.death_signal() != 0) return own.death_signal();
+  // The last thread to let go of the files may have been ending by itself when the signal came.
+  const StatColumns whole(proc.read(thread, "stat"));
+  if (const int signal = std::max(own.death_signal(), whole.death_signal())) return signal;
   if (proc.may_inspect(thread)) return 0;
+  if (!own.was_signalled())
+    return std::cmp_equal(field(status, "Tgid"), thread) ? std::optional(0) : std::nullopt;
   // A signal that kills without a core dump is never taken off the queue.
   const uint64_t pending = (field(status, "SigPnd", 16) | field(status, "ShdPnd", 16)) &
                            ~(field(status, "SigBlk", 16) | field(status, "SigCgt", 16));
   for (const int signal : {SIGKILL, SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
     if ((pending >> (signal - 1) & 1) != 0) return signal;
   }
-  const bool had_no_threads = StatColumns(proc.read(thread, "stat")).page_faults() == own.page_faults();
+  const bool had_no_threads = whole.page_faults() == own.page_faults();
   return had_no_threads ? std::optional(SIGABRT) : std::nullopt;
 }
 
@@ -89,6 +94,22 @@ bool Processes::is_or_descends_from(pid_t process, const std::function<bool(pid_
     if (process == 0) break;
   }
   return false;
+}
+
+std::set<pid_t> Processes::with_descendants(std::vector<pid_t> processes) const {
+  const auto found = std::make_shared<std::set<pid_t>>();
+  // The youngest children come first.
+  const auto search = [found, processes, proc = folder_] {
+    for (std::vector<pid_t> left = processes; !left.empty() && found->size() < kMostDescendants;) {
+      const pid_t process = left.back();
+      left.pop_back();
+      if (!found->insert(process).second) continue;
+      for (const pid_t thread : proc->numbers(fmt::format("{}/task", process)))
+        std::ranges::copy(proc->children(process, thread), std::back_inserter(left));
+    }
+  };
+  if (run_detached(loop_, loop_.now() + kPatienceWithProc, search)) return std::move(*found);
+  return {processes.begin(), processes.end()};
 }
 
 Closer Processes::closer(pid_t thread) const {

@@ -12,6 +12,7 @@
 #include <optional>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "wick/linux_loop.h"
 
@@ -45,6 +46,8 @@ class Processes {
   // 0 if it has none, or that is unknown.
   pid_t parent_of(pid_t process) const;
   bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
+  // The search stops at a few dozen processes. Blocks.
+  std::set<pid_t> with_descendants(std::vector<pid_t> processes) const;
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
   // It has begun to exit, and one of its threads has yet to finish that.

@@ -4,6 +4,7 @@
 #include "client/leases/permits.h"
 #include "mount/drafts/footing.h"
 #include "mount/drafts/others_lines.h"
+#include "mount/drafts/right_of_way.h"
 #include "protocol/retry.h"
 
 namespace wick::mount {
@@ -17,6 +18,8 @@ constexpr size_t kMostPagesSearched = 16;
 constexpr Duration kUploadStaysGood = 10s;
 constexpr Duration kPatienceAfterClose = 1h;
 constexpr Duration kRetryPause = 100ms;
+// A new file that is closed this soon keeps its last write's time, which programs such as git have noted.
+constexpr Duration kPromptClose = 500ms;
 
 std::unexpected<Error> changed_elsewhere() {
   return fail(Code::version_conflict, "another machine changed it while it was being edited here");
@@ -40,6 +43,7 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   if (writing.reservation ? !is_reserved || writing.only_appended() : !writing.replaces())
     options.if_version = inode.entry.version;
   if (!options.if_version) options.if_version = writing.replaces_only;
+  if (!options.if_version && writing.renamed_over) options.if_version = writing.renamed_over->last_seen;
   if (!options.if_version && replaces_only_own_file(inode)) options.if_serial = inode.entry.serial;
   // A file that has been moved here takes the name's place with its own number and mode.
   if (writing.hides_entry || !inode.is(EntryKind::file) || inode.entry.links > 1) return options;
@@ -66,10 +70,19 @@ void join(Inode& inode, uint64_t serial) {
 // Makes the next try of a draft that fits as it is conditional on what its name has now.
 void aim_at(const std::optional<Entry>& current, Inode& inode) {
   Writing& writing = *inode.writing;
+  if (writing.renamed_over) {
+    writing.renamed_over->last_seen = version_of(current);
+    return;
+  }
   if (!writing.replaces()) inode.entry.version = version_of(current);
   if (replaces_only_own_file(inode))
     writing.replaces_only =
         current && current->links <= 1 ? std::nullopt : std::optional(version_of(current));
+}
+
+// Once a save no longer expects a free name, `exists` says that its reservation has been lost.
+bool has_changed_since_rename(const Writing& writing, const Error& error, const Race& race) {
+  return lost_race(error) && (error.code != Code::exists || !writing.reservation || race.is_first_attempt());
 }
 
 // For a save of this draft that took effect without the mount hearing of it.
@@ -145,7 +158,9 @@ Result<void> Publisher::resolve_unheard(Inode& inode) {
 
 void Publisher::stamp(Inode& inode, int64_t now) {
   const Writing& writing = *inode.writing;
-  if (inode.time_set || !writing.draft || (inode.entry.version == 0 && !writing.hides_entry)) return;
+  if (inode.time_set || !writing.draft) return;
+  if (inode.entry.version == 0 && !writing.hides_entry && now < inode.entry.modified + kPromptClose.count())
+    return;
   inode.entry.modified = inode.entry.changed = now;
   kernel_cache_.drop_attributes(inode);
 }
@@ -167,8 +182,17 @@ Result<void> Publisher::withdraw_pending(Inode& inode) {
   return {};
 }
 
+Result<void> Publisher::note_rename(Inode& inode) {
+  std::optional<Entry> old = WICK_TRY(committer_.current(inode.target()));
+  RenamedOver& over = inode.writing->renamed_over.emplace();
+  if (old && old->kind == EntryKind::file) over.hold = Files(client_).hold(old->file());
+  over.last_seen = version_of(old);
+  over.entry = std::move(old);
+  return {};
+}
+
 Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_recall,
-                                        std::function<bool()> is_closed, bool isolated) {
+                                        std::function<bool()> is_closed, bool isolated, bool is_still_open) {
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.is(DraftState::changed) && writing.draft && inode.parent);
   const auto operation = while_lock_holds(client_, inode);
@@ -186,19 +210,27 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
     // refused.
     if (options.rewrite && options.rewrite->yields && !isolated)
       options.rewrite->goes_first = writing.is_edited() && !writing.edits && inode.entry.size > 0;
-    writing.draft->saved_as(WICK_TRY(writing.pending_version->save(upload, options)));
+    writing.draft->saved_as(WICK_TRY(writing.pending_version->save(upload, options, is_still_open)));
     writing.become(DraftState::pending);
     return {};
   };
   Race race(client_);
   const auto is_loss = [&](const Error& error) {
+    if (writing.renamed_over) return has_changed_since_rename(writing, error, race);
     return lost_race(error) && (!writing.replaces() || replaces_only_own_file(inode));
   };
-  const auto may_merge = [&] { return writing.only_appended() || writing.edits; };
+  bool has_later_lines = false;
+  const auto may_merge = [&] {
+    return writing.renamed_over ? has_later_lines : writing.only_appended() || writing.edits;
+  };
   const auto rebase = [&](const Error&) -> Result<uint64_t> {
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
-    if (writing.reservation || footing_on(current, inode) != Footing::as_it_is || !race.yields())
+    if (writing.renamed_over) {
+      has_later_lines = WICK_TRY(writing.renamed_over->later_lines(client_, current)).has_value();
+      if (has_later_lines) return changed_elsewhere();
+    } else if (writing.reservation || footing_on(current, inode) != Footing::as_it_is || !race.yields()) {
       return changed_elsewhere();
+    }
     aim_at(current, inode);
     return version_of(current);
   };
@@ -376,16 +408,27 @@ Result<void> Publisher::save(Inode& inode) {
   Race race(client_);
   std::optional<Entry> current;
   Footing footing = Footing::as_it_is;
-  const auto attempt = [&] {
+  std::optional<uint64_t> later_lines;
+  std::optional<RightOfWay> right_of_way;
+  const auto send = [&] {
+    if (writing.renamed_over && later_lines) return save_before_lines(inode, *current, *later_lines);
     return footing == Footing::by_appends ? save_appends(inode, current, race) : save_whole(inode, race);
+  };
+  const auto attempt = [&] {
+    Result<void> saved = send();
+    if (right_of_way) right_of_way->end();
+    right_of_way.reset();
+    return saved;
   };
   const auto rebase = [&]() -> Result<uint64_t> {
     // The pending version is withdrawn first. Others who ask about it wait for this call, and the lookup
     // below may have to wait for them.
     writing.withdraw_pending();
     WICK_TRY(resolve_unheard(inode));
+    if (race.keeps_losing() && footing == Footing::by_appends) right_of_way.emplace(client_, inode.target());
     current = WICK_TRY(committer_.current(inode.target()));
-    footing = footing_on(current, inode);
+    if (writing.renamed_over) later_lines = WICK_TRY(writing.renamed_over->later_lines(client_, current));
+    footing = writing.renamed_over ? Footing::as_it_is : footing_on(current, inode);
     if (footing == Footing::none) return changed_elsewhere();
     if (footing == Footing::by_edits) WICK_TRY(move_edits_onto(inode, *current));
     if (footing == Footing::as_it_is) aim_at(current, inode);
@@ -394,6 +437,7 @@ Result<void> Publisher::save(Inode& inode) {
   // A pending version is named at most once by itself, and the servers may have done that.
   const bool looks_first = writing.merges() || (writing.unheard && !writing.is(DraftState::pending));
   const auto may_try_again = [&](const Error& error) {
+    if (writing.renamed_over) return has_changed_since_rename(writing, error, race);
     // With a reservation, `exists` says that another machine has taken the name from this one.
     if (looks_first || !race.is_first_attempt())
       return lost_race(error) && !(writing.reservation && error.code == Code::exists);
@@ -469,6 +513,27 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   return {};
 }
 
+Result<void> Publisher::save_before_lines(Inode& inode, const Entry& current, uint64_t from) {
+  Writing& writing = *inode.writing;
+  const File theirs = current.file();
+  const std::unique_ptr<Draft> merged = WICK_TRY(with_appends(client_, std::nullopt, *writing.draft, 0));
+  WICK_TRY(add_lines(*merged, *Files(client_).draft(&theirs), from));
+  const Upload upload = WICK_TRY(merged->upload());
+  NameOptions options = {.if_version = current.version,
+                         .mode = inode.entry.mode,
+                         .reservation = writing.reservation.get(),
+                         .serial = current.serial,
+                         .interim = true,
+                         .builds_on = true};
+  const Entry saved =
+      WICK_TRY(save_once(inode, options, [&] { return committer_.change(inode.target(), upload, options); }));
+  merged->saved_as(saved.file());
+  join(inode, saved.serial);
+  inode.superseded = true;
+  writing.become_shared_log(inode.entry.size);
+  return {};
+}
+
 // Copies the ranges that were written here onto the current version, so that machines which locked different
 // parts of a file each keep what they wrote.
 Result<void> Publisher::move_edits_onto(Inode& inode, const Entry& current) {
@@ -482,10 +547,12 @@ Result<void> Publisher::move_edits_onto(Inode& inode, const Entry& current) {
       WICK_TRY(merged->write(offset, bytes.view()));
     }
   }
+  if (merged->size() < writing.extended_to) WICK_TRY(merged->truncate(writing.extended_to));
   writing.upload.reset();
   writing.draft = std::move(merged);
   inode.entry.size = writing.draft->size();
   inode.has_stale_pages = true;
+  kernel_cache_.drop_attributes(inode);
   writing.go_on_from(current, inode.entry);
   return {};
 }

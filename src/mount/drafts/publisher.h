@@ -25,9 +25,11 @@ class Publisher {
   Result<std::vector<Entry>> publish_with_change(Inode& inode, const NameOptions& attributes,
                                                  const std::optional<Sequel>& sequel);
   // Makes it the name's pending version, which `publish` names without sending it again.
-  // The two functions are as in `PendingVersion`.
+  // The two functions and `is_still_open` are as in `PendingVersion`.
   Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall, std::function<bool()> is_closed,
-                               bool isolated);
+                               bool isolated, bool is_still_open);
+  // For an open draft that has been renamed without its entry.
+  Result<void> note_rename(Inode& inode);
   // Takes the pending version back. If the servers have named it already, the draft now edits that version.
   Result<void> withdraw_pending(Inode& inode);
   // Fails only in an outage. The caller need not have the turn.
@@ -44,8 +46,8 @@ class Publisher {
   Result<void> publish_together(std::span<const InodeRef> inodes);
   Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
 
-  // Gives a draft that is about to take an older version's place this time, unless its program chose one.
-  // Otherwise what was built from the older version since the last write would look up to date.
+  // Gives a draft that is about to appear this time, unless its program chose one.
+  // Otherwise what was built without it since the last write would look up to date.
   void stamp(Inode& inode, int64_t now);
   int64_t wall_time() const { return committer_.wall_time(); }
 
@@ -69,6 +71,7 @@ class Publisher {
   Result<Entry> save_once(Inode& inode, NameOptions& options, const std::function<Result<Entry>()>& send);
   Result<void> save_whole(Inode& inode, const Race& race);
   Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
+  Result<void> save_before_lines(Inode& inode, const Entry& current, uint64_t from);
   Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);
   Result<void> move_edits_onto(Inode& inode, const Entry& current);
   void take_entry(Inode& inode, Entry saved);

@@ -18,6 +18,7 @@ class Race {
   bool yields() const { return loop_.now() < began_ + kPatienceWithPending; }
 
   bool is_first_attempt() const { return losses_ == 0; }
+  bool keeps_losing() const { return losses_ >= 2; }
 
   struct Steps {
     std::function<Result<void>()> attempt;

@@ -16,6 +16,8 @@ constexpr size_t kMostThreads = 1024;
 constexpr size_t kMostMappersChecked = 8;
 constexpr uint64_t kFirstWritesChecked = 4;
 constexpr Duration kCheckPeriod = 10ms;
+// Other machines wait for the file meanwhile.
+constexpr Duration kPatienceWithParent = 1s;
 
 // The signals whose default is a core dump, and those with which people and Linux end a program outright.
 bool is_violent(int signal) {
@@ -69,23 +71,44 @@ void Writers::written_through_mapping() {
   written_ = true;
   last_ = Event::mapped;
   mappers_end_ = look_for_ending_writer();
+  ++mapped_writes_;
+  idle_mapper_.reset();
+}
+
+void Writers::look_for_mapper() {
+  if (!outlived_by_mapping() || idle_mapper_ || outlives_deaths_ || is_log_ || processes_.for_job()) return;
+  const uint64_t writes = mapped_writes_;
+  const std::vector<pid_t> all = processes();
+  for (const pid_t process : all | std::views::take(kMostMappersChecked)) {
+    if (!processes_.has_mapped(process, number_)) continue;
+    if (writes == mapped_writes_ && outlived_by_mapping()) idle_mapper_.emplace(processes_, process);
+    return;
+  }
 }
 
 // A process that ends has its changed pages written back, and waits for that.
-Writers::End Writers::look_for_ending_writer() const {
+End Writers::look_for_ending_writer() const {
   End end = End::unknown;
   if (!linux_waits_for_pages()) return end;
   for (const Thread& thread : threads_ | std::views::values | std::views::take(kMostMappersChecked)) {
     if (!processes_.is_in_exit(thread.process)) continue;
-    const Closer ending = processes_.closer(thread.process);
-    if (ending.death && ending.death->signal != SIGPIPE) return End::killed;
-    if (!ending.end_is_hidden) end = End::clean;
+    end = std::max(end, end_of(processes_, thread.process));
   }
   return end;
 }
 
 void Writers::released() {
-  if (outlived_by_mapping()) end_unseen_ = mappers_end_ != End::clean && any_has_ended();
+  last_end_ = End::unknown;
+  if (outlived_by_mapping()) {
+    last_end_ = idle_mapper_ ? idle_mapper_->end() : mappers_end_;
+    end_unseen_ = last_end_ != End::clean && any_has_ended();
+  }
+  const Instant deadline = processes_.loop().now() + kPatienceWithParent;
+  for (const WatchedProcess& writer : std::exchange(hidden_, std::vector<WatchedProcess>())) {
+    const End end = writer.wait_for_end(deadline);
+    end_unseen_ |= end == End::unknown;
+    last_end_ = std::max(last_end_, end);
+  }
 }
 
 void Writers::changed_by(pid_t thread) {
@@ -93,6 +116,7 @@ void Writers::changed_by(pid_t thread) {
 }
 
 void Writers::forget_changes() {
+  hidden_.clear();
   for (Thread& thread : threads_ | std::views::values) thread.has_changed_it = false;
 }
 
@@ -113,16 +137,19 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty) {
   if (is_log_ && written_) return may_have_logged(thread) ? Close::by_writer : Close::not_last;
   const Closer closer = processes_.closer(thread);
   const bool is_writer = threads_.contains(thread) || includes(closer.process);
-  if (is_writer) end_unseen_ = closer.end_is_hidden;
+  const bool is_watched = is_writer && closer.end_is_hidden && !is_log_ && !outlives_deaths_ &&
+                          !processes_.for_job() && hidden_.size() < kMostMappersChecked;
+  if (is_watched) hidden_.emplace_back(processes_, closer.process);
+  if (is_writer) end_unseen_ = closer.end_is_hidden && !is_watched;
   if (closer.death && closer.death->signal != SIGPIPE && !is_log_ && !outlives_deaths_) {
     if (is_writer) return Close::writer_killed;
     if (heirs_death_counts(*closer.death, empty)) last_ = Event::heir_killed;
   }
-  // Looking in /proc is the only way to see a mapping whose pages are never changed. It is done only for a
-  // job, whose outcome can use the answer.
-  if (mappable_ && sized_ && is_writer && closer.has_descriptors && processes_.for_job() && !interrupted() &&
+  // Looking in /proc is the only way to see a mapping whose pages are never changed.
+  if (mappable_ && sized_ && is_writer && closer.has_descriptors && !interrupted() &&
       processes_.has_mapped(closer.process, number_)) {
     last_ = Event::mapped;
+    if (!processes_.for_job()) idle_mapper_.emplace(processes_, closer.process);
     return Close::by_writer;
   }
   // A shell opens the file, copies the descriptor to its place, and closes the original.
@@ -175,7 +202,9 @@ void Writers::clear() {
   all_known_ = true;
   is_log_ = outlives_deaths_ = false;
   last_ = Event::other;
-  mappers_end_ = End::unknown;
+  mappers_end_ = last_end_ = End::unknown;
+  idle_mapper_.reset();
+  hidden_.clear();
 }
 
 bool Writers::any_has_ended() const {
@@ -183,9 +212,13 @@ bool Writers::any_has_ended() const {
   return threads_.empty() || std::ranges::any_of(threads_ | std::views::values, ended);
 }
 
-bool Writers::any_keeps_it() const {
+bool Writers::any_is_in_exit() const {
+  return std::ranges::any_of(processes(), [&](pid_t process) { return processes_.is_in_exit(process); });
+}
+
+bool Writers::any_has_it_open() const {
   const std::vector<pid_t> all = processes();
-  return outlived_by_mapping() || processes_.any_writes_to({all.begin(), all.end()}, number_);
+  return processes_.any_writes_to({all.begin(), all.end()}, number_);
 }
 
 Writers::Thread& Writers::note(pid_t thread) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "mount/drafts/processes.h"
+#include "mount/drafts/watched_process.h"
 #include "wick/threads.h"
 
 namespace wick::mount {
@@ -40,10 +41,14 @@ class Writers {
   Close closed_by(pid_t thread, bool empty);
   // Finds out, once, whether a file that nobody has written is its opener's standard error. Blocks.
   void ask_opener();
+  // Finds out which writer keeps a mapping whose changed pages have all been sent. Blocks.
+  void look_for_mapper();
+  void make_log() { is_log_ = true; }
   // Its writers share it through locks, and mend what a killed one leaves. So no death counts.
   void outlive_deaths() { outlives_deaths_ = true; }
   void renumber(uint64_t inode_number) { number_ = inode_number; }
-  // For when Linux has released the file, and for when that has been dealt with.
+  // For when Linux has released the file, and for when that has been dealt with. The first blocks if Linux
+  // hid how a writer was ending.
   void released();
   void clear();
 
@@ -52,15 +57,15 @@ class Writers {
   bool interrupted() const { return last_ == Event::heir_killed; }
   // It was still mapped after the last close, so no close will tell how its writer ends.
   bool outlived_by_mapping() const { return last_ == Event::mapped; }
-  // The last pages came from that mapping as a writer was dying.
-  bool mapper_was_killed() const {
-    return outlived_by_mapping() && mappers_end_ == End::killed && !outlives_deaths_;
-  }
+  // After `released`: whether a writer was killed, although no close showed that.
+  bool died_unannounced() const { return last_end_ == End::killed && !outlives_deaths_; }
   // Whether the last writer may have been killed without the mount's seeing it.
   bool is_end_unseen() const { return end_unseen_ && !is_log_; }
   bool any_has_ended() const;
-  // Whether a writer is seen to have it open or mapped still. Blocks.
-  bool any_keeps_it() const;
+  // Whether a writer is seen to have it open or mapped still. One that is exiting shows no descriptors,
+  // but its close may be yet to come. Both block.
+  bool any_keeps_it() const { return outlived_by_mapping() || any_has_it_open() || any_is_in_exit(); }
+  bool any_has_it_open() const;
   bool is_mappable() const { return mappable_; }
   bool includes(pid_t process) const;
   // Whether the thread's process or an ancestor is a writer, or may be. The second asks for one that has a
@@ -73,7 +78,6 @@ class Writers {
 
  private:
   enum class Event : uint8_t { other, mapped, heir_killed };
-  enum class End : uint8_t { unknown, clean, killed };
   struct Thread {
     pid_t process = 0;
     uint64_t writes = 0;
@@ -83,6 +87,7 @@ class Writers {
 
   Thread& note(pid_t thread);
   End look_for_ending_writer() const;
+  bool any_is_in_exit() const;
   bool may_have_logged(pid_t thread) const;
   void watch_for_standard_error(pid_t process);
   bool heirs_death_counts(const Death& death, bool empty);
@@ -99,9 +104,14 @@ class Writers {
   bool is_log_ = false;
   bool outlives_deaths_ = false;
   Event last_ = Event::other;
-  End mappers_end_ = End::unknown;
-  bool end_unseen_ = false;         // It outlasts `clear`, since the draft may be saved later.
-  std::unique_ptr<Threads> watch_;  // Once it is made, this object must not move.
+  End mappers_end_ = End::unknown;  // As it was seen when the last pages came.
+  End last_end_ = End::unknown;
+  uint64_t mapped_writes_ = 0;
+  // A job's processes are not watched, since they have other numbers here, and its outcome decides instead.
+  std::optional<WatchedProcess> idle_mapper_;  // It was seen with the mapping after the last pages had come.
+  std::vector<WatchedProcess> hidden_;  // They closed the file as they ended, and Linux did not say why.
+  bool end_unseen_ = false;             // It outlasts `clear`, since the draft may be saved later.
+  std::unique_ptr<Threads> watch_;      // Once it is made, this object must not move.
 };
 
 }  // namespace wick::mount

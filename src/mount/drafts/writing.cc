@@ -45,6 +45,7 @@ void Writing::was_saved(uint64_t size) {
   settles.clear();
   lost_while_pending.reset();
   hides_entry = emptied_by_path_ = overtaken = false;
+  renamed_over.reset();
   replaces_only.reset();
   if (origin_ != Origin::merged) {
     origin_ = Origin::appended;
@@ -54,6 +55,7 @@ void Writing::was_saved(uint64_t size) {
   pending_version = nullptr;
   appended_from_ = size;
   if (edits) edits.emplace();
+  extended_to = 0;
   enter(DraftState::saved);
 }
 
@@ -70,6 +72,12 @@ void Writing::merge_through(uint64_t offset) {
   appended_from_ = offset;
 }
 
+void Writing::become_shared_log(uint64_t size) {
+  writers.make_log();
+  origin_ = Origin::merged;
+  appended_from_ = size;
+}
+
 void Writing::has_taken_effect(const UnheardSave::Try& done) {
   if (!done.emptied) {
     if (origin_ != Origin::merged) origin_ = done.edited ? Origin::edited : Origin::appended;
@@ -77,6 +85,7 @@ void Writing::has_taken_effect(const UnheardSave::Try& done) {
   }
   appended_from_ = done.size;
   hides_entry = false;
+  renamed_over.reset();
   replaces_only.reset();
   same_lines.reset();
   reservation = nullptr;
@@ -119,7 +128,9 @@ void Writing::start_from(uint64_t size) {
   draft = nullptr;
   upload.reset();
   edits.reset();
+  extended_to = 0;
   has_saved_bytes = true;
+  renamed_over.reset();
   hides_entry = emptied_by_path_ = overtaken = false;
   origin_ = Origin::appended;
   first_unshared_ = UINT64_MAX;
@@ -133,6 +144,7 @@ void Writing::go_on_from(const Entry& saved, Entry& own) {
   own.content = saved.content;
   own.serial = saved.serial;
   hides_entry = false;
+  renamed_over.reset();
 }
 
 void Writing::take_place_of(const Writing& dropped) {

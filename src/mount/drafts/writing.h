@@ -15,7 +15,9 @@
 #include <optional>
 
 #include "client/claims/pending_version.h"
+#include "mount/drafts/renamed_over.h"
 #include "mount/drafts/savers.h"
+#include "mount/drafts/write_calls.h"
 #include "mount/drafts/writers.h"
 #include "mount/fuse/inodes.h"
 #include "protocol/lock_ranges.h"
@@ -111,6 +113,8 @@ class Writing {
   }
   // Its bytes below the offset have been added to another machine's version.
   void merge_through(uint64_t offset);
+  // It has been saved at this size with lines from others at its end, and goes on as a log.
+  void become_shared_log(uint64_t size);
   // That try of the unheard save has taken effect, so only what has been done since is left to save.
   void has_taken_effect(const UnheardSave::Try& done);
   // Its appends now follow a saved version of this size.
@@ -141,7 +145,9 @@ class Writing {
   // A writer has closed it and nothing has been written since, so a claim must hide its name until its
   // release.
   bool close_covered = false;
-  uint64_t resized_by = 0;  // The handle whose `ftruncate` is its one unsaved change.
+  bool may_be_closed = false;      // No descriptor has been seen since one was last closed.
+  uint64_t looks_for_keepers = 0;  // Only the latest of them counts.
+  uint64_t resized_by = 0;         // The handle whose `ftruncate` is its one unsaved change.
   bool naming_resize = false;
   // The error of a log's close, if it has been neither written nor saved since.
   std::optional<Error> failed_close;
@@ -160,6 +166,7 @@ class Writing {
   // The handles and threads of opens with `O_TRUNC` that may not have returned. Linux takes the size to be 0
   // at some time before they do.
   std::map<uint64_t, pid_t> truncators;
+  StaleSizes stale_sizes;
 
   // Made at the first change. Without it, the bytes are those of the inode's entry.
   std::shared_ptr<Draft> draft;
@@ -180,6 +187,8 @@ class Writing {
 
   // While it is under `fcntl` locks: the bytes that have been written since it was last published.
   std::optional<LockRanges> edits;
+  uint64_t extended_to =
+      0;                // The size that it has been given since then without a write, if that was larger.
   bool mapped = false;  // It has been written through a mapping.
   std::optional<Error>
       lost_lock;  // It was written under a lock that has been lost, so it is never published.
@@ -194,6 +203,7 @@ class Writing {
   bool hides_entry = false;  // The servers still have another entry at its name.
   std::vector<std::weak_ptr<Inode>>
       to_replace;  // That entry's writers, which keep the name until this is saved.
+  std::optional<RenamedOver> renamed_over;
   // Another machine has changed its name in a way that it does not show, so lookups pass it over.
   bool overtaken = false;
   std::optional<uint64_t> replaces_only;  // Its next save must meet this version.

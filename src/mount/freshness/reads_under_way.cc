@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <sstream>
 
 #include "mount/drafts/proc_folder.h"
 #include "mount/fuse/detached.h"
@@ -39,8 +38,7 @@ std::vector<pid_t> runnable_readers(const ProcFolder& proc, const std::set<pid_t
     for (const pid_t thread : proc.numbers(fmt::format("{}/task", process))) {
       if (proc.read(thread, "status").contains("\nState:\tR") && may_have_open(proc, thread, inode_number))
         found.push_back(thread);
-      std::istringstream children(proc.read(process, fmt::format("task/{}/children", thread)));
-      for (pid_t child = 0; children >> child;) to_search.push_back(child);
+      std::ranges::copy(proc.children(process, thread), std::back_inserter(to_search));
     }
   }
   return found;

@@ -238,7 +238,12 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
   if (refuses_size(raw, offset + size)) return;
   const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
   const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
-  const auto write = [wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
+  // Linux has the bytes in its pages already, and keeps whole ones whatever the answer is.
+  const std::shared_ptr<bool> accepted(new bool(kind == WriteKind::mapped),
+                                       [inode = inode_at(raw, id)](const bool* was) {
+                                         inode->has_stale_pages |= !*std::unique_ptr<const bool>(was);
+                                       });
+  const auto write = [accepted, wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
                       message = dispatcher(raw).tree.connection.message()](
                          Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if (wanted.kind != WriteKind::mapped) {
@@ -246,7 +251,9 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
     } else if (tree.locks.admits_stores(*inode)) {
       WICK_TRY(before_change(tree, inode));
     }
-    return write_file(tree, request, *inode, wanted);
+    WICK_TRY(write_file(tree, request, *inode, wanted));
+    *accepted = true;
+    return {};
   };
   // Linux drops a mapping's page if it is refused, and the thread that sends it may be anybody's.
   if (kind == WriteKind::mapped) return start_even_if_fenced(raw, write, inode_at(raw, id));
@@ -310,6 +317,7 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {
       tree.inputs.listed(*inode);
+      tree.output_times.note_listing(inode);
       owner.listings[handle] = std::make_shared<Listing>(inode, owner.listing_memory);
     }
     return Result<void>();

@@ -78,7 +78,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool lost_creation = false;  // Its first save went to a file that another machine had made meanwhile.
   bool was_opened = false;     // Or truncated, which needs no open.
   bool pages_pushed = false;
-  bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
+  bool has_stale_pages = false;  // A lock has made it another version, or a write has been refused.
   bool displaced = false;        // When it was last locked, another machine had removed or renamed it.
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
   bool awaits_appender =

@@ -116,18 +116,21 @@ enum class DraftMove : uint8_t {
   alone,  // The source's entry is removed, and the new name keeps its own until the draft is published.
 };
 
-// A writer that renames its own file, or has `mv` do so, means what it has written. Anybody else means the
-// file that was last saved, and knows nothing of the edit. May block.
+// A writer that renames or links its own file, or has `mv` do so, means what it has written. Anybody else
+// means the file that was last saved, and knows nothing of the edit. May block.
+bool means_draft(const Writing& writing, pid_t caller) {
+  return writing.handles == 0 || writing.closing || writing.writers.may_include(caller) ||
+         (writing.close_covered && !writing.writers.any_keeps_it());
+}
+
 DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, const NamedFile& replaced) {
   const Inode& draft = *source.draft;
   const Writing& writing = *draft.writing;
   // Other machines may append to the new name at once.
   if (writing.writers.is_log()) return DraftMove::published_first;
-  const bool means_draft = writing.handles == 0 || writing.closing || writing.writers.may_include(mover) ||
-                           (writing.close_covered && !writing.writers.any_keeps_it());
   // An empty file, as from `mktemp`, is worth no other's place.
   const bool has_version = source.entry && (source.entry->size > 0 || replaced.inodes.empty());
-  if (!means_draft) return has_version ? DraftMove::follows_entry : DraftMove::alone;
+  if (!means_draft(writing, mover)) return has_version ? DraftMove::follows_entry : DraftMove::alone;
   // Other machines must find the locked file at its name.
   if (draft.was_locked && tree.drafts.may_publish(draft)) return DraftMove::published_first;
   const bool is_all_new =
@@ -340,9 +343,16 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
     if (InodeRef made = tree.behind.link(*inode, place)) return made;
     if (const std::optional<Entry> made = WICK_TRY(links.add_as_sequel(*inode, place)))
       return tree.inodes.add(place.parent, *made);
-    WICK_TRY(tree.drafts.sync_under_lock(*inode));
+    const std::shared_ptr<Writing> writing = inode->writing;
+    const bool means_saved =
+        inode->unpublished() && !writing->writers.is_log() && !means_draft(*writing, request.thread());
+    tree.drafts.wait_for_releases();
+    if (!means_saved) WICK_TRY(tree.drafts.sync_under_lock(*inode));
     const auto turn = take_turn(tree.loop, *inode);
-    if (inode->unpublished()) return fail(Code::denied, "it is being written");
+    if (inode->unpublished()) {
+      if (!means_saved || inode->entry.version == 0) return fail(Code::denied, "it is being written");
+      WICK_TRY(tree.publisher.withdraw_pending(*inode));
+    }
     if (!inode->parent) return fail(Code::not_found);
     return tree.inodes.add(place.parent, WICK_TRY(links.add(*inode, place)));
   });

@@ -234,7 +234,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   WICK_TRY(readable);
   const bool is_watched = needs_bytes && tree.output_looks.watch(inode);
   // Linux then drops its pages.
-  if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
+  if (is_watched || inode->has_stale_pages) handle.open_flags &= ~FOPEN_KEEP_CACHE;
   if (access == Access::read) {
     if (must_bypass_pages(tree, *inode)) handle.open_flags |= FOPEN_DIRECT_IO;
     add_handle(tree, *inode);

@@ -1,0 +1,15 @@
+# A file that was renamed while open erased later appends
+
+**Found by** a review of the fix for renamed logs.
+
+**Symptom.** After `exec 4>t; echo header >&4; mv t log`, another machine appended to `log`. Closing descriptor 4 erased that line.
+
+**Cause.** A writer's own rename takes effect only when its draft is published, and that save replaced whatever the name had by then.
+
+**Fix.** The rename notes what the name has, and the save is conditional on that. If the name has a log that has grown or begun since, those lines go
+at the draft's end, and it goes on as a shared log. Publishing at the rename was rejected, since a killed writer would then leave half a frame.
+
+**Cost.** A lookup at such a rename, and in a job the close waits for a commit. Entries now say whether they were saved as logs, so the fix needs
+upgraded servers. Such a file is published at its first close of any copy of a descriptor after the append.
+
+**Test.** `test_nor_does_renaming_a_file_that_is_not_known_to_be_a_log` and the two after it, in `tests/system/open_files.py`.
