@@ -164,6 +164,13 @@ class OpenFilesCases(MountTest):
         self.do("|f.write(b'tail'); f.close()")
         self.check(log="head one two tail")
 
+    def test_it_does_not_get_what_its_own_machine_adds_to_the_replaced_file(self):
+        shell("printf old > log", self.b)
+        self.do("old = open('log', 'ab', 0)",
+                "|f = open('new', 'wb', 0); f.write(b'new'); os.rename('new', 'log')",
+                "old.write(b'er'); old.close()", "|f.close()")
+        self.check(log="new")
+
     def test_but_it_replaces_a_version_that_is_no_log(self):
         for end in ("f.close()", "os.fsync(f); f.close()"):
             self.do("|f = open('new', 'wb', 0); f.write(b'ours'); os.rename('new', 'f')")

@@ -199,6 +199,11 @@ Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
   writing.resized_by = 0;
   writing.failed_close.reset();
   if (writing.is(DraftState::saved)) writing.writers.forget_changes();
+  if (writing.is(DraftState::saved) && inode.parent) {
+    for (const InodeRef& other : inodes_.at_name(*inode.parent, inode.entry.name)) {
+      if (other->writing && other->writing->renamed_over) other->writing->renamed_over->has_own_lines = true;
+    }
+  }
   writing.writers.changed_by(thread);
   if (!writing.spoiled()) writing.become(DraftState::changed);
   return writing.draft.get();

@@ -187,6 +187,10 @@ Result<void> Publisher::note_rename(Inode& inode) {
   RenamedOver& over = inode.writing->renamed_over.emplace();
   if (old && old->kind == EntryKind::file) over.hold = Files(client_).hold(old->file());
   over.last_seen = version_of(old);
+  over.has_own_lines = std::ranges::any_of(inode.writing->to_replace, [](const std::weak_ptr<Inode>& each) {
+    const InodeRef replaced = each.lock();
+    return replaced && replaced->unpublished();
+  });
   over.entry = std::move(old);
   return {};
 }

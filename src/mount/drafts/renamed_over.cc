@@ -7,7 +7,7 @@ namespace wick::mount {
 
 Result<std::optional<uint64_t>> RenamedOver::later_lines(const Client& client,
                                                          const std::optional<Entry>& current) const {
-  if (!current || !current->interim || current->links > 1) return std::nullopt;
+  if (has_own_lines || !current || !current->interim || current->links > 1) return std::nullopt;
   const uint64_t from = entry && is_version_of(current, *entry) ? entry->size : 0;
   if (current->size <= from || (from > 0 && !WICK_TRY(starts_with(client, current->file(), entry->file()))))
     return std::nullopt;

@@ -19,6 +19,8 @@ struct RenamedOver {
   std::optional<Entry> entry;
   std::shared_ptr<void> hold;
   uint64_t last_seen = 0;  // The version of the name that the next save must meet.
+  // This mount still writes the old file. Those lines end with it, and cannot be told from others'.
+  bool has_own_lines = false;
 };
 
 }  // namespace wick::mount
