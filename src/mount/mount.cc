@@ -34,7 +34,7 @@ class FuseMount final : public Mount {
       tree.behind.habits().begin(command, caches_->profiles,
                                  std::bind_front(&mount::DeclaredOutputs::may_cover, &tree.outputs));
     tree.inputs.start(std::move(command));
-    return tree.index.file_for_job();
+    return tree.stamps.sees_every_look() ? "" : tree.index.file_for_job();
   }
 
   void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) override {

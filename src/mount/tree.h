@@ -16,6 +16,7 @@
 #include "mount/drafts/output_times.h"
 #include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
+#include "mount/drafts/stamps.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
@@ -67,6 +68,7 @@ struct Tree {
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};
+  Stamps stamps{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
   OutputLooks output_looks{*this, loop};

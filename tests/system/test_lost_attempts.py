@@ -105,15 +105,6 @@ class LostAttempts(MountTest):
             self.job(script, "--output=log", f"--env=WHO={who}")
             self.job(":", "--output=log", status=status)
 
-    def test_a_retry_that_appends_other_lines_says_what_it_may_lack(self):
-        script = "[ -e stamp ] || { echo first >> log; touch stamp; exit 1; }; echo second >> log"
-        for before in ("echo old > log", ":"):
-            shell(f"rm -f ./*; {before}", self.a)
-            said = self.job(script, "--output=log", "--retries=1").stderr.decode()
-            self.assertRegex(said, f"earlier attempt appended to .*{self.name}/log.* was dropped")
-            self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/log"))
-            self.assertEqual(self.job(script, "--output=log").stderr, b"")
-
     def test_nor_does_an_older_hard_link_make_an_outdated_output_good(self):
         for change in ("rm out; mv d/x out", "mv out y; ln d/x out",
                        "rm out; ln d/x out; rm out; mv d/x out"):

@@ -45,12 +45,6 @@ class OutputTurns(RaceTest):
         shell("mkdir turn; printf 'theirs ' >> list; rmdir turn; touch go", self.a)
         self.assertNotEqual((task.wait(), (self.b / "list").read_text()), (0, "old theirs 4"))
 
-    @known_bug("a retry that trusts a stamp succeeds without the lines that were dropped")
-    def test_a_retry_that_trusts_its_stamp_has_all_its_lines_or_fails(self):
-        script = "[ -e stamp ] || { echo first >> log; touch stamp; exit 1; }; echo second >> log"
-        status = self.job(script, "--output=log", "--retries=1", status=None).returncode
-        self.assertTrue(status == 125 or "first" in (self.b / "log").read_text())
-
     def test_a_stale_lock_file_fails_the_task_and_keeps_its_bytes(self):
         (self.a / "list").write_text("old")
         task = self.start_task("mkdir turn; printf new > list; rmdir turn", "list")

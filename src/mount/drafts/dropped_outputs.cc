@@ -14,8 +14,22 @@ namespace {
 
 constexpr size_t kMarksAtOnce = 16;
 constexpr Duration kPatienceAfterFailure = 2s;
+// A program may write its log and another file by turns. After this many trails, its lines count as unknown.
+constexpr int kMostTrailsWithLines = 8;
+constexpr uint64_t kMostDigestedBytes = 4 << 20;
 
 bool only_adds(const InodeRef& inode) { return has_new_bytes(*inode) && inode->writing->can_follow_others(); }
+
+uint64_t lines_size_of(const Inode& log) { return log.entry.size - log.writing->appended_from(); }
+
+// Of the first bytes that the task has appended, if it has that many and they can be read. Blocks.
+std::optional<uint64_t> digest_of_lines(const InodeRef& log, uint64_t size) {
+  if (!only_adds(log) || size > std::min(lines_size_of(*log), kMostDigestedBytes)) return std::nullopt;
+  const std::shared_ptr<Draft> draft = log->writing->draft;
+  const Result<Bytes> lines = draft->read(log->writing->appended_from(), size);
+  if (!lines) return std::nullopt;
+  return XXH3_64bits(lines->view().data(), lines->view().size());
+}
 
 }  // namespace
 
@@ -28,6 +42,7 @@ void DroppedOutputs::begin(const CommandLine& command) {
   std::ranges::for_each(command.arguments, add);
   for (const std::string& setting : command.environment) {
     if (!setting.starts_with("WICK_ATTEMPT=") && !setting.starts_with("WICK_NODE=")) add(setting);
+    if (setting.starts_with("WICK_ATTEMPT=") && setting != "WICK_ATTEMPT=1") tree_.stamps.see_every_look();
   }
   tree_.client.claimant->set_command(digest | 1);
 }
@@ -46,11 +61,51 @@ bool DroppedOutputs::has_changed(const Output& output) const {
                              [](const InodeRef& inode) { return has_new_bytes(*inode); });
 }
 
+InodeRef DroppedOutputs::log_at(const Place& place) const {
+  const std::vector<InodeRef> inodes = tree_.inodes.at_name(*place.parent, place.name);
+  const auto log = std::ranges::find_if(inodes, only_adds);
+  return log == inodes.end() ? nullptr : *log;
+}
+
+bool DroppedOutputs::has_longer_trail(const Output& output) const {
+  const InodeRef log = log_at(output.place);
+  return log && lines_size_of(*log) > 0 &&
+         (output.stamps != tree_.stamps.count() ||
+          (output.lines_size != lines_size_of(*log) && output.trails <= kMostTrailsWithLines));
+}
+
 // Whether a later task could find the output in place although this one is lost. A missing output fails that
 // task anyway, unless it is one that others add to. So a new frame costs no commit.
 bool DroppedOutputs::may_outlive_loss(const Output& output) const {
-  return output.has_old_version ||
-         std::ranges::any_of(tree_.inodes.at_name(*output.place.parent, output.place.name), only_adds);
+  return output.has_old_version || log_at(output.place);
+}
+
+Result<void> DroppedOutputs::mark_one(const Client& client, Output& output) {
+  const Place place = output.place;
+  proto::ChangeRequest request;
+  proto::NameEdit& edit = *request.add_edits();
+  edit.set_name(place.name);
+  edit.mutable_set_attributes();
+  edit.set_unfinished(true);
+  if (const InodeRef log = log_at(place); log && lines_size_of(*log) > 0) {
+    proto::Trail& trail = *edit.mutable_trail() = tree_.stamps.trail();
+    output.stamps = tree_.stamps.count();
+    trail.set_lines_size(output.lines_size = lines_size_of(*log));
+    if (++output.trails <= kMostTrailsWithLines) {
+      if (const auto digest = digest_of_lines(log, output.lines_size)) trail.set_lines_digest(*digest);
+    }
+  }
+  TouchedName touched{directory_of(place), place.name};
+  const Result<void> marked =
+      name_calls::send_change(client, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+        *request.mutable_origin() = origin;
+        WICK_TRY(proto::DirectoryStub(client.session.kernel())
+                     .change(touched.directory, request, {client.deadline()}));
+        return {};
+      });
+  if (!marked && marked.error().code != Code::not_found) return marked;
+  output.marked = true;
+  return {};
 }
 
 Result<void> DroppedOutputs::mark(const Client& client, bool has_failed) {
@@ -58,20 +113,15 @@ Result<void> DroppedOutputs::mark(const Client& client, bool has_failed) {
   if (!turn) return fail(Code::timeout, "the servers did not answer");
   std::vector<Output*> due;
   for (Output& output : outputs_ | std::views::values) {
-    if (!output.marked && (has_failed || may_outlive_loss(output)) && has_changed(output))
+    if (output.marked ? has_longer_trail(output)
+                      : (has_failed || may_outlive_loss(output)) && has_changed(output))
       due.push_back(&output);
   }
   if (due.empty()) return {};
   // The folder of a missing output may have been made behind the job.
   if (!has_failed && !std::ranges::all_of(due, &Output::has_old_version)) tree_.drafts.wait_for_releases();
-  return parallel_for(tree_.loop, due.size(), kMarksAtOnce, [&](size_t index) -> Result<void> {
-    const Place place = due[index]->place;
-    const NameChange change{place.name, NameChange::SetAttributes{}, {.unfinished = true}};
-    const auto marked = Names(client).change(place.parent->entry.capability, {&change, 1});
-    if (!marked && marked.error().code != Code::not_found) return fail(marked.error());
-    due[index]->marked = true;
-    return {};
-  });
+  return parallel_for(tree_.loop, due.size(), kMarksAtOnce,
+                      [&](size_t index) { return mark_one(client, *due[index]); });
 }
 
 Result<void> DroppedOutputs::before_other_change() {
@@ -89,7 +139,10 @@ Result<void> DroppedOutputs::before_other_change() {
 void DroppedOutputs::after_failure() {
   // A job with a network or a segment can leave its stamp anywhere.
   if (!others_changed_ && tree_.behind.enabled()) return;
-  for (Output& output : outputs_ | std::views::values) output.marked = false;
+  for (Output& output : outputs_ | std::views::values) {
+    output.marked = false;
+    output.trails = 0;
+  }
   // The job's own claimant may be refusing every change by now.
   const Client client =
       Claimant::for_client({tree_.client.session, tree_.client.login, kPatienceAfterFailure});
@@ -97,7 +150,20 @@ void DroppedOutputs::after_failure() {
   std::ignore = mark(client, true);
 }
 
-Result<std::string> DroppedOutputs::report_dropped_lines(std::span<const InodeRef> outputs) const {
+Result<void> DroppedOutputs::check_trail(const InodeRef& log, const proto::Trail& trail) const {
+  if (trail.has_lines_digest() && digest_of_lines(log, trail.lines_size()) == trail.lines_digest()) return {};
+  const std::optional<std::string> stamp = WICK_TRY(tree_.stamps.find_trusted(trail));
+  if (!stamp && !trail.has_more()) return {};
+  return fail(
+      Code::version_conflict,
+      fmt::format("what an earlier attempt appended to {} was dropped, and this one may have skipped it "
+                  "because of that attempt's change to {}; undo that, or touch the log outside a job to "
+                  "go on without those lines",
+                  quoted_name(Place{log->parent, log->entry.name}.path()),
+                  stamp ? quoted_name(*stamp) : "more files than could be recorded"));
+}
+
+Result<std::string> DroppedOutputs::check_dropped_lines(std::span<const InodeRef> outputs) const {
   std::vector<InodeRef> logs;
   std::ranges::copy_if(outputs, std::back_inserter(logs), only_adds);
   if (logs.empty()) return std::string();
@@ -113,6 +179,7 @@ Result<std::string> DroppedOutputs::report_dropped_lines(std::span<const InodeRe
         WICK_TRY(proto::DirectoryStub(tree_.client.session.kernel())
                      .lookup(directory_of(place), request, {tree_.client.deadline()}));
     if (reply.dropped_earlier()) paths.insert(place.path());
+    for (const proto::Trail& trail : reply.trails()) WICK_TRY(check_trail(logs[index], trail));
     return {};
   }));
   if (paths.empty()) return std::string();

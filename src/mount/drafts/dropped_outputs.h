@@ -1,6 +1,9 @@
 // A failed task's declared outputs are dropped, but its other changes stay. One of those may be a stamp,
 // which tells a later task that the output has been made. So before any such change, the output's name is
 // marked as *outdated* at the servers. The mark fails any task that leaves the output as it is.
+//
+// A log's mark also has the attempt's *trail*: its stamps and a digest of its lines. A later attempt that
+// trusts one of those stamps fails, unless it has written the same lines again.
 #pragma once
 
 #include <map>
@@ -8,6 +11,7 @@
 
 #include "mount/fuse/inodes.h"
 #include "mount/prefetch/command_line.h"
+#include "protocol/directory.pb.h"
 #include "wick/threads.h"
 
 namespace wick::mount {
@@ -28,8 +32,8 @@ class DroppedOutputs {
   // Blocks, but not for long.
   void after_failure();
   // A line for the report, if one of these drafts only adds to an output for which an earlier attempt's lines
-  // were dropped. Nothing shows whether this attempt has written those again. Blocks.
-  Result<std::string> report_dropped_lines(std::span<const InodeRef> outputs) const;
+  // were dropped. Fails if this attempt may have skipped those because of a stamp. Blocks.
+  Result<std::string> check_dropped_lines(std::span<const InodeRef> outputs) const;
 
  private:
   struct Output {
@@ -37,10 +41,18 @@ class DroppedOutputs {
     bool has_old_version = false;
     bool changed = false;
     bool marked = false;
+    // What a log's trail was last made from.
+    size_t stamps = 0;
+    uint64_t lines_size = 0;
+    int trails = 0;
   };
 
   bool has_changed(const Output& output) const;
   bool may_outlive_loss(const Output& output) const;
+  InodeRef log_at(const Place& place) const;
+  bool has_longer_trail(const Output& output) const;
+  Result<void> check_trail(const InodeRef& log, const proto::Trail& trail) const;
+  Result<void> mark_one(const Client& client, Output& output);
   Result<void> mark(const Client& client, bool has_failed);
 
   Tree& tree_;

@@ -28,6 +28,8 @@ std::unexpected<Error> changed_elsewhere() {
 NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   const Writing& writing = *inode.writing;
   const uint64_t serial = writing.own_serial.value_or(inode.serial);
+  // `touch` accepts an outdated name as it is, even if that has no file.
+  const bool is_only_touched = inode.entry.version == 0 && inode.entry.size == 0 && inode.time_set;
   NameOptions options = {.mode = inode.entry.mode,
                          .modified = inode.entry.modified,
                          .reservation = writing.reservation.get(),
@@ -35,7 +37,7 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
                          .links = inode.entry.links,
                          .changed = inode.entry.changed,
                          .outgrows = writing.interim_version,
-                         .builds_on = writing.builds_on_name(),
+                         .builds_on = writing.builds_on_name() && !is_only_touched,
                          .settles = writing.settles,
                          .end_unseen = writing.writers.is_end_unseen()};
   // A reservation that the servers have is condition enough. Its holder has made the file, as `>` does.

@@ -38,7 +38,7 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
   WICK_TRY(tree_.open_changes.settle());
   dropped_lines_ = WICK_TRY(outlast_outage(
-      tree_.loop, [this] { return tree_.dropped_outputs.report_dropped_lines(tree_.drafts.held_files()); }));
+      tree_.loop, [this] { return tree_.dropped_outputs.check_dropped_lines(tree_.drafts.held_files()); }));
   if (!verdict(held)) return {};
   if (Result<void> published = publish_held(); !published) {
     // The folder's old outputs cannot be removed in the step that replaces it.

@@ -130,11 +130,18 @@ void start_on_path(fuse_req_t raw, Operation&& operation, Arguments&&... argumen
 void add_place(Tree& /*tree*/, std::vector<Place>& /*places*/, const auto& /*other*/) {}
 void add_place(Tree& tree, std::vector<Place>& places, const Place& place) {
   tree.output_times.note_change(places.emplace_back(place));
+  tree.stamps.note_change(place);
 }
 // A file that is only opened for writing, or given a mode, is still one of the job's sources.
 void add_place(Tree& tree, std::vector<Place>& places, const InodeRef& inode) {
   places.push_back({inode->parent, inode->entry.name});
   if (inode->parent && has_new_bytes(*inode)) tree.output_times.note_change(places.back());
+}
+
+void note_changer(Tree& /*tree*/, pid_t /*thread*/, const auto& /*other*/) {}
+void note_changer(Tree& tree, pid_t thread, const Place& place) { tree.stamps.may_change(place, thread); }
+void note_changer(Tree& tree, pid_t thread, const InodeRef& inode) {
+  if (!tree.outputs.empty()) tree.stamps.may_change({inode->parent, inode->entry.name}, thread);
 }
 
 Result<void> settle_file(Tree& tree, const auto& first, const auto&... /*rest*/) {
@@ -159,6 +166,7 @@ void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... argument
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
     if (!tree.locks.admits_change(request.thread())) return request.refuse(EIO);
+    (note_changer(tree, request.thread(), rest), ...);
     WICK_TRY(before_change(tree, rest...));
     return operation(tree, request, rest...);
   };
@@ -213,6 +221,10 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
+    if ((which & FUSE_SET_ATTR_MTIME) != 0 && !tree.outputs.empty()) {
+      tree.stamps.note_change({inode->parent, inode->entry.name});
+      WICK_TRY(before_change(tree, inode));
+    }
     if ((which & FUSE_SET_ATTR_SIZE) == 0) {
       const InodeRef owner = owner_of_attributes(tree, inode);
       const Finally tell([&] {
@@ -344,6 +356,7 @@ LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
 
 void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
   const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) {
+    tree.stamps.locked(*inode);
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));

@@ -146,6 +146,7 @@ Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t
   if (place_) memory_.holders.erase(*std::exchange(place_, {}));
   const Finally count([this] { count_memory(); });
   tree.output_looks.listed(*directory_);
+  tree.stamps.listed(*directory_);
   WICK_TRY(seek(tree, offset));
   offset = asked_ = offset_;
   if (tree.processes.for_job()) look_for_end(tree, size, plus);

@@ -253,8 +253,10 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   if (const InodeRef next = tree.retries.sent_to(request, {parent, name})) found = next;
   // The name may change while the other is looked up.
   if (found && tell_from_twin(tree, *parent, *found)) found = WICK_TRY(find(tree, parent, name));
-  if (!tree.outputs.empty() && !tree.inputs.is_lister(request.thread()))
+  if (!tree.outputs.empty() && !tree.inputs.is_lister(request.thread())) {
+    tree.stamps.looked_up({parent, name}, found != nullptr, request.thread());
     WICK_TRY(tree.output_looks.looked_up({parent, name}, found.get(), request.thread()));
+  }
   tree.index.looked_up(*parent, name);
   tree.walks.looked_up(request.thread(), *parent, found.get());
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found != nullptr);

@@ -232,6 +232,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       return tree.retries.send_to(request, own);
   }
   WICK_TRY(readable);
+  if (needs_bytes) tree.stamps.opened_to_read(*inode);
   const bool is_watched = needs_bytes && tree.output_looks.watch(inode);
   // Linux then drops its pages.
   if (is_watched || inode->has_stale_pages) handle.open_flags &= ~FOPEN_KEEP_CACHE;

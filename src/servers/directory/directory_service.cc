@@ -109,12 +109,10 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
     WICK_TRY(check_name(name));
     const auto entry = WICK_TRY(get_entry(view, current.object, directory, name));
     if (request.command() != 0) {
-      proto::LookupReply reply;
       // A fence is no topic, so nothing would drop this reply from a cache.
       view.forbid_reuse();
-      reply.set_dropped_earlier(has_dropped(view, marks_on(view, current.object, directory, name),
-                                            request.command(), request.claimant()));
-      return reply;
+      return dropped_attempts(view, marks_on(view, current.object, directory, name), request.command(),
+                              request.claimant());
     }
     if (!entry) return no_such_name(name);
     if (walked == request.names_size() || kind_of(*entry) != EntryKind::directory ||

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMostMarks = 1024;
 constexpr size_t kPageSize = 256;
+constexpr size_t kMostTrailBytes = 256 << 10;  // For all of a name's marks.
 
 bool has_ended(View& view, const stored::Marks::Mark& mark) {
   return !mark.has_fence() || is_fenced(view, mark.fence());
@@ -28,12 +29,26 @@ bool is_same_version(const stored::Entry& one, const stored::Entry& other) {
   return one.serial() == other.serial() && one.object() == other.object() && time_of(one) == time_of(other);
 }
 
+void set_trail(stored::Marks& marks, stored::Marks::Mark& mark, const stored::Step::Put& put) {
+  if (!put.has_trail()) return;
+  mark.set_trail(put.trail());
+  if (marks.ByteSizeLong() <= kMostTrailBytes) return;
+  proto::Trail unknown;
+  unknown.set_has_more(true);
+  mark.set_trail(unknown.SerializeAsString());
+}
+
 }  // namespace
 
-bool has_dropped(View& view, const stored::Marks& marks, uint64_t command, uint64_t claimant) {
-  return std::ranges::any_of(marks.marks(), [&](const stored::Marks::Mark& mark) {
-    return mark.command() == command && mark.claimant() != claimant && has_ended(view, mark);
-  });
+proto::LookupReply dropped_attempts(View& view, const stored::Marks& marks, uint64_t command,
+                                    uint64_t claimant) {
+  proto::LookupReply reply;
+  for (const stored::Marks::Mark& mark : marks.marks()) {
+    if (mark.command() != command || mark.claimant() == claimant || !has_ended(view, mark)) continue;
+    reply.set_dropped_earlier(true);
+    if (mark.has_trail()) *reply.add_trails() = parse_record<proto::Trail>(mark.trail());
+  }
+  return reply;
 }
 
 stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& directory,
@@ -45,12 +60,16 @@ stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& dir
 void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
               bool was_outdated) {
   stored::Marks marks = marks_on(transaction, step.object(), directory, step.name());
-  const bool is_known = std::ranges::any_of(marks.marks(), [&](const stored::Marks::Mark& mark) {
+  const auto known = std::ranges::find_if(*marks.mutable_marks(), [&](const stored::Marks::Mark& mark) {
     return mark.command() == step.put().command() &&
            (mark.claimant() == step.claimant() ||
             (mark.has_fence() && mark.fence().epoch() == step.put().fence().epoch()));
   });
-  if (is_known) return;
+  if (known != marks.mutable_marks()->end()) {
+    if (!step.put().has_trail()) return;
+    set_trail(marks, *known, step.put());
+    return transaction.put(key::marks(step.object(), step.name()), marks.SerializeAsString());
+  }
   if (marks.marks().empty()) directory.set_marked_names(directory.marked_names() + 1);
   if (marks.marks_size() > kMostMarks) return;
   // A mark that has come with the entry names no command, so no command clears it. Nor does one that does not
@@ -60,6 +79,7 @@ void add_mark(Transaction& transaction, const stored::Step& step, stored::Direct
     mark.set_command(step.put().command());
     mark.set_claimant(step.claimant());
     if (step.put().has_fence()) *mark.mutable_fence() = step.put().fence();
+    set_trail(marks, mark, step.put());
   }
   transaction.put(key::marks(step.object(), step.name()), marks.SerializeAsString());
 }

@@ -7,6 +7,7 @@
 // else that replaces the entry, removes it or sets its time clears all the marks.
 #pragma once
 
+#include "protocol/directory.pb.h"
 #include "replica/group.h"
 #include "servers/directory/records.pb.h"
 
@@ -22,8 +23,9 @@ inline bool marks_outdated(const stored::Step& step) {
 stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& directory,
                        std::string_view name);
 
-// Whether an attempt of the command, other than this claimant's, has left one of the marks and has ended.
-bool has_dropped(View& view, const stored::Marks& marks, uint64_t command, uint64_t claimant);
+// Tells of the marks that the command's attempts have left, other than this claimant's, if they have ended.
+proto::LookupReply dropped_attempts(View& view, const stored::Marks& marks, uint64_t command,
+                                    uint64_t claimant);
 
 // Whether the step renames or links the very file that was outdated here, with the time that it had.
 bool brings_outdated_file_back(View& view, const stored::Step& step, const stored::Directory& directory,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/claim_limits.h"
+#include "protocol/gates.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/moved_files.h"
@@ -339,6 +340,8 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
   Step::Put& put = add_put_of_stored(edit, EntryKind::other);
   put.set_set_attributes(true);
   put.set_unfinished(edit.unfinished());
+  if (edit.has_trail() && is_open(Gate::trails_and_previews, names_.group().version()))
+    put.set_trail(edit.trail().SerializeAsString());
   if (!edit.has_modified() || edit.unfinished()) return {};
   const stored::Entry entry = WICK_TRY(existing(edit.name()));
   if (kind_of(entry) != EntryKind::directory) return {};

@@ -1,0 +1,73 @@
+// A *stamp* is any name but an output that an attempt has changed. It stays if the attempt fails, and may
+// tell the next one to skip a step whose lines in a declared log were dropped.
+//
+// An attempt *trusts* a stamp if it reads it, or looks at it and then leaves it. It does not if it only goes
+// on to change it, as `>`, `cp` and `rm` do, nor if that is a folder in which it writes or a file that it
+// locks.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "mount/fuse/inodes.h"
+#include "protocol/directory.pb.h"
+
+namespace wick::mount {
+
+struct Tree;
+
+class Stamps {
+ public:
+  explicit Stamps(Tree& tree) : tree_(tree) {}
+
+  // For a retry, which must then go without the shared index. Any other attempt counts as having looked at
+  // all that it leaves.
+  void see_every_look() { sees_every_look_ = true; }
+  bool sees_every_look() const { return sees_every_look_; }
+
+  // These do nothing unless the task has declared outputs, and never block.
+  void looked_up(const Place& place, bool found, pid_t thread);
+  void listed(const Inode& directory);
+  void opened_to_read(const Inode& file);
+  void locked(const Inode& file);
+  // For a request that may change it, and then for one that does.
+  void may_change(const Place& place, pid_t thread);
+  void note_change(const Place& place);
+
+  // Rises whenever `trail` changes.
+  size_t count() const { return left_.size() + (has_more_ ? 1 : 0); }
+  proto::Trail trail() const;
+  // The path of a stamp of an earlier attempt that this one trusts. Blocks.
+  Result<std::optional<std::string>> find_trusted(const proto::Trail& earlier);
+
+ private:
+  struct Look {
+    pid_t thread = 0;
+    bool found = false;
+    uint64_t at = 0;
+  };
+  struct Use {
+    std::optional<Look> look;  // The first since another last made or removed it, and before any change.
+    bool existed = false;      // When this attempt first went to change it.
+    bool is_changed = false;
+    bool is_trusted = false;
+    bool is_tool = false;  // It is a folder that is written in, or a file that is locked.
+  };
+
+  Use* use_of(const PlaceKey& key);
+  Use* use_of(const Inode& inode);
+  Use known(const PlaceKey& key) const;
+  Result<bool> trusts(const proto::Trail::Stamp& stamp);
+
+  Tree& tree_;
+  bool sees_every_look_ = false;
+  uint64_t clock_ = 0;
+  std::unordered_map<uint64_t, Use> uses_;  // By a digest of the place. An empty name stands for a listing.
+  bool has_missed_uses_ = false;
+  std::unordered_map<pid_t, uint64_t> wrote_output_at_;  // By thread.
+  std::map<PlaceKey, std::pair<Place, proto::Trail::Stamp>> left_;
+  size_t left_bytes_ = 0;
+  bool has_more_ = false;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,55 @@
+"""A declared log lacks the lines of a failed attempt, whose stamps stay."""
+
+from mounts import MountTest, shell
+
+FIRST = "echo first >> log"
+SKIP = f"[ -e stamp ] || {{ {FIRST}; touch stamp; exit 1; }}; echo second >> log"
+
+
+class RetriedLogs(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def retried(self, script, status):
+        return self.job(script, "--output=log", "--retries=1", status=status).stderr.decode()
+
+    def test_a_retry_that_trusts_a_stamp_fails_until_that_is_removed(self):
+        for old in ("old", ""):
+            shell(f"rm -f ./*; [ -z '{old}' ] || echo {old} > log", self.a)
+            self.assertRegex(self.retried(SKIP, 125), f"appended to .*/log.* was dropped.*{self.name}/stamp")
+            self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/log"))
+            self.job(SKIP, "--output=log", status=125)
+            (self.a / "stamp").unlink()
+            self.job(SKIP, "--output=log", status=1)
+            shell("touch log", self.a)
+            self.job(SKIP, "--output=log")
+            self.assertEqual((self.b / "log").read_text().split(), f"{old} second".split())
+
+    def test_so_it_does_whatever_the_stamp_is(self):
+        for step in (f"[ -e new ] || {{ : > new; {FIRST}; }}",
+                     f"! mkdir new || {FIRST}",
+                     f"grep -q done state || {{ {FIRST}; echo done >> state; }}",
+                     f"grep -q done state || {FIRST}; echo done > state",
+                     f"[ state -nt todo/a ] || {{ {FIRST}; touch state; }}",
+                     f"for f in $(ls todo); do {FIRST}; rm todo/$f; done",
+                     f"[ -e new ] || {FIRST}; touch new",
+                     f"echo head >> log; touch state; [ -e new ] || {{ {FIRST}; touch new; }}"):
+            with self.subTest(step):
+                shell("rm -rf ./*; mkdir todo; touch todo/a; echo > state; touch -d 2000-01-01 state", self.a)
+                self.retried(f"{step}; [ $WICK_ATTEMPT = 2 ] || exit 1; echo second >> log", 125)
+
+    def test_a_retry_that_does_everything_again_succeeds(self):
+        for step in ("mkdir -p out; echo x > out/frame",
+                     "echo x > /tmp/x; cp /tmp/x frame; cat frame",
+                     "rm -rf scratch; mkdir scratch; echo x > scratch/a",
+                     "echo x > $(mktemp -d ./XXXXXX)/a",
+                     "ls; t=$(mktemp ./XXXXXX); echo x > $t; mv $t frame",
+                     "flock lock true; mkdir turn; rmdir turn",
+                     "chmod +x tool; ./tool"):
+            with self.subTest(step):
+                shell("rm -rf ./*; echo : > tool", self.a)
+                self.retried(f"echo $WICK_ATTEMPT >> log; {step}; [ $WICK_ATTEMPT = 2 ]", 0)
+                self.assertEqual((self.b / "log").read_text(), "2\n")
+
+    def test_so_does_one_that_trusts_a_stamp_but_writes_the_same_lines(self):
+        self.retried(f"{FIRST}; [ -e stamp ] || {{ touch stamp; exit 1; }}; echo second >> log", 0)
+        self.assertEqual((self.b / "log").read_text(), "first\nsecond\n")
