@@ -65,6 +65,8 @@ class FuseMount final : public Mount {
     return files;
   }
 
+  void before_signal(int signal) override { dispatcher_->tree.cut_pipelines.before_signal(signal); }
+
   // The releases that Linux has queued are judged first, since those files were closed in time.
   void stop() override {
     connection_->drain();

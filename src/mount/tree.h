@@ -6,6 +6,7 @@
 #include "mount/behind/behind.h"
 #include "mount/drafts/brackets.h"
 #include "mount/drafts/coming_outputs.h"
+#include "mount/drafts/cut_pipelines.h"
 #include "mount/drafts/drafts.h"
 #include "mount/drafts/dropped_outputs.h"
 #include "mount/drafts/moved_inputs.h"
@@ -68,6 +69,7 @@ struct Tree {
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};
+  CutPipelines cut_pipelines{*this};
   Stamps stamps{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};

@@ -95,6 +95,19 @@ class Filters(MountTest):
         run.wait()
         self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
 
+    def test_a_stage_that_outlives_the_signal_publishes_no_half_file(self):
+        ready = "read line; echo"
+        for stage in (f"trap '' TERM; {{ echo half >&3; {ready}; cat; }} 3> out",
+                      f"trap '' TERM; {ready}; sort > /tmp/all; cp /tmp/all out",
+                      f"trap : TERM; {{ echo half >&3; {ready}; cat; }} 3> out; echo saved > checkpoint"):
+            (self.a / "out").write_text("old")
+            run = self.start(f"(echo a; echo b; sleep 600) | ({stage})")
+            run.terminate()
+            self.assertNotEqual(run.wait(), 0)
+            self.assertEqual((self.a / "out").read_text(), "old", stage)
+        self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/out"))
+        self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
+
     def test_nor_does_the_way_in_which_it_got_the_pipe(self):
         subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(),
                        check=True)

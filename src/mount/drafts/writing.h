@@ -156,7 +156,7 @@ class Writing {
   std::weak_ptr<Inode> continued_by;  // While it is queued: the inode under which it is being written again.
   Writers writers;
   bool was_log = false;    // Whether it was a log when it was queued.
-  bool undecided = false;  // Linux did not tell how its writer ended, so the job's outcome decides.
+  bool undecided = false;  // Nothing tells whether its writer finished it, so the job's outcome decides.
   bool save_due = false;   // It is a log, and its periodic save has begun and not ended.
   // The thread that appended last, until its call is known to have ended. Linux may cut a call anywhere, and
   // if a save came between the parts, another machine's line would go there.

@@ -197,15 +197,17 @@ class LinuxSandbox final : public Sandbox {
 
   void signal(int number) override {
     signalled_ = true;
-    tell({Note::Kind::signal, number});
+    after_warning_mount(number, [=, this] { tell({Note::Kind::signal, number}); });
   }
 
   void set_paused(bool paused) override { tell({Note::Kind::signal_all, paused ? SIGSTOP : SIGCONT}); }
 
   void terminate() override {
     signalled_ = terminated_ = true;
-    std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate});
-    tell({Note::Kind::signal_all, SIGCONT});
+    after_warning_mount(SIGTERM, [this] {
+      std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate});
+      tell({Note::Kind::signal_all, SIGCONT});
+    });
   }
 
   void kill() override {
@@ -220,6 +222,15 @@ class LinuxSandbox final : public Sandbox {
   }
 
  private:
+  void after_warning_mount(int signal, const std::function<void()>& send) {
+    if (pipes_.empty() || !mount_.connection) return send();
+    signallers_.spawn([=, this] {
+      const Semaphore::Held turn = signal_turn_.acquire();
+      mount_.before_signal(signal);
+      send();
+    });
+  }
+
   // Until it is known which sandbox will run the command, the note is kept.
   void tell(const Note& note) {
     if (!edition_) {
@@ -403,6 +414,8 @@ class LinuxSandbox final : public Sandbox {
   bool succeeded_ = false;
   Signal built_;
   Timer hurry_;
+  Semaphore signal_turn_{loop_, 1};
+  Threads signallers_{loop_};
 };
 
 }  // namespace
