@@ -7,6 +7,7 @@
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <clocale>
 #include <cstdarg>
@@ -267,6 +268,15 @@ int flock(int descriptor, int how) noexcept {
   const int error = errno;
   (*next)(descriptor, LOCK_UN);
   return refuse(error);
+}
+
+// Without a cgroup, a job with a memory limit is refused the call. A nameless file in /dev/shm is counted
+// wherever it goes, but cannot be sealed.
+int memfd_create(const char* name, unsigned flags) noexcept {
+  const auto file = static_cast<int>(syscall(SYS_memfd_create, name, flags));
+  if (file >= 0 || errno != ENOSYS || (flags & ~MFD_CLOEXEC) != 0) return file;
+  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, "/dev/shm",
+                                  O_TMPFILE | O_RDWR | (flags != 0 ? O_CLOEXEC : 0), ACCESSPERMS));
 }
 
 ssize_t read(int descriptor, void* bytes, size_t size) {

@@ -53,7 +53,16 @@ for _ in range(20):
 time.sleep(20)
 """), "memory_limit")
 
-    @known_bug("without a cgroup, a memfd that is in flight on a socket is not counted")
+    @known_bug("without a cgroup, a shared mapping's pages are not counted once they are out of its tables")
+    def test_it_counts_after_its_mapping_has_dropped_the_pages(self):
+        self.assertEqual(self.ending("""
+held = []
+for _ in range(20):
+    held.append(fill(mmap.mmap(-1, 10 * MIB), 10))
+    held[-1].madvise(mmap.MADV_DONTNEED)
+time.sleep(2)
+"""), "memory_limit")
+
     def test_it_counts_while_it_waits_in_a_socket(self):
         self.assertEqual(self.ending("""
 import socket

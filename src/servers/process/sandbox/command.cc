@@ -125,8 +125,11 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   if (const Result<void> ready = get_ready(shared, descriptors); !ready) {
     give_up(descriptors.keeper, Note::failure(ready.error().message));
   }
-  if (!send_note(descriptors.keeper, {.kind = Note::Kind::ready}) || !receive_note(descriptors.keeper)) {
-    _exit(kCannotRun);
+  if (!send_note(descriptors.keeper, {.kind = Note::Kind::ready})) _exit(kCannotRun);
+  const std::optional<Received> start = receive_note(descriptors.keeper);
+  if (!start) _exit(kCannotRun);
+  if (const auto loaded = start->note.value == 0 ? Result<void>() : shared.metering_filter.load(); !loaded) {
+    give_up(descriptors.node, Note::failure(loaded.error().message));
   }
 
   // When the machine runs out of memory, Linux should kill a job and not a node.

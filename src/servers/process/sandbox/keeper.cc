@@ -275,7 +275,7 @@ class Keeper {
       meter_.emplace(plan);
     }
     // It fails only if a signal has already killed the command, which `reap` will find.
-    std::ignore = send_note(command_socket_.get(), {.kind = Note::Kind::start});
+    std::ignore = send_note(command_socket_.get(), {Note::Kind::start, meter_ ? 1 : 0});
     return {};
   }
 

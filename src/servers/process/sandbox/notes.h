@@ -22,7 +22,7 @@ struct Note {
     refresh,
     // To a sandbox.
     // The plan has been written. The command enters the cgroup that may come with this, does all but the
-    // `exec`, and waits at its gate.
+    // `exec`, and waits at its gate. From the keeper, `value` says whether that measures its memory.
     start,
     signal,
     signal_all,

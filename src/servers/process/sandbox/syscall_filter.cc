@@ -74,6 +74,14 @@ Result<SyscallFilter> SyscallFilter::for_pinned_job() {
   return rules.compile();
 }
 
+Result<SyscallFilter> SyscallFilter::for_metered_job() {
+  Rules rules;
+  // The preloaded library makes a file in /dev/shm instead, as other libraries do.
+  rules.answer("memfd_create", ENOSYS);
+  rules.answer("memfd_secret", ENOSYS);
+  return rules.compile();
+}
+
 Result<void> SyscallFilter::load() const {
   const sock_fprog program{static_cast<uint16_t>(program_.size() / sizeof(sock_filter)),
                            reinterpret_cast<sock_filter*>(const_cast<char*>(program_.data()))};

@@ -14,6 +14,8 @@ class SyscallFilter {
   static Result<SyscallFilter> for_every_job();
   // Keeps a job on its cores. Its requests for others succeed and do nothing, since renderers insist on them.
   static Result<SyscallFilter> for_pinned_job();
+  // For a job whose memory is measured without a cgroup. Nothing shows a `memfd` that no process has open.
+  static Result<SyscallFilter> for_metered_job();
 
   SyscallFilter() = default;
   explicit SyscallFilter(std::string program) : program_(std::move(program)) {}

@@ -13,6 +13,7 @@ Result<Template> Template::build(const LauncherOptions& options, const GpuFiles&
   made.fuse_device = WICK_TRY(must_open(AT_FDCWD, "/dev/fuse", O_PATH));
   made.filter = WICK_TRY(SyscallFilter::for_every_job());
   made.pinning_filter = WICK_TRY(SyscallFilter::for_pinned_job());
+  made.metering_filter = WICK_TRY(SyscallFilter::for_metered_job());
   WICK_TRY(made.refresh(options));
   WICK_TRY(
       must(sethostname(options.host_name.data(), std::min<size_t>(options.host_name.size(), HOST_NAME_MAX)),

@@ -25,6 +25,7 @@ struct Template {
   Descriptor fuse_device;  // A handle only; jobs have no /dev/fuse.
   SyscallFilter filter;
   SyscallFilter pinning_filter;
+  SyscallFilter metering_filter;
 };
 
 }  // namespace wick::process
