@@ -7,6 +7,9 @@
 
 namespace wick::process {
 
+inline constexpr const char* kUnitsLapsed =
+    "it held units of a counted limit, and its processor lost touch with the servers";
+
 inline constexpr int kSignalStatus = 128;  // Plus the signal's number, as in a shell.
 inline constexpr int kKilledStatus = kSignalStatus + 9;
 

@@ -118,12 +118,13 @@ Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
 
 void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units) {
   Assignment& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
+  attempt.holds_units = holds_units;
   // A log that cannot be saved fails the attempt, so that must be known while its outputs are still the old
   // ones.
   attempt.process->before_publishing([this, &attempt] { return save_long_logs(attempt); });
-  reporters_.spawn([this, &attempt, holds_units] {
+  reporters_.spawn([this, &attempt] {
     shipper_.add(attempt.fence.epoch(), attempt.process);
-    if (holds_units) wait_within_lease(*attempt.process);
+    if (attempt.holds_units) wait_within_lease(*attempt.process);
     attempt.process->wait();
     shipper_.remove(attempt.fence.epoch());
     report(attempt);
@@ -137,11 +138,11 @@ void PoolMember::wait_within_lease(Process& process) {
   const auto lease_end = [&, started = loop_.now()] {
     return std::max(started, last_answered_pulse_) + kUnitsLease;
   };
+  process.kill_at(lease_end());
   while (loop_.now() < lease_end()) {
     if (process.wait(lease_end())) return;
   }
-  process.kill(Ending::KILLED,
-               "it held units of a counted limit, and its processor lost touch with the servers");
+  process.kill(Ending::KILLED, kUnitsLapsed);
 }
 
 void PoolMember::give_up(uint64_t epoch) {
@@ -247,6 +248,9 @@ Result<void> PoolMember::pulse(Instant deadline) {
   const Instant sent = loop_.now();
   const proto::Orders orders = WICK_TRY(proto::PoolStub(session_.kernel()).pulse(pool_pass_, heartbeat, via));
   last_answered_pulse_ = sent;
+  for (const auto& [epoch, attempt] : attempts_) {
+    if (attempt.holds_units) attempt.process->kill_at(sent + kUnitsLease);
+  }
   network_allowed_ = orders.network_allowed();
   for (const proto::Fence& fence : orders.given_up()) give_up(fence.epoch());
   spawns_.give_up_below(orders.spawned_lost_below());

@@ -42,6 +42,7 @@ class PoolMember {
   struct Assignment {
     proto::Fence fence;
     std::shared_ptr<Process> process;
+    bool holds_units = false;
     bool given_up = false;
     std::map<Stream, SavedLog> saved_logs = {};
   };

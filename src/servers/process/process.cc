@@ -209,6 +209,10 @@ void Process::kill(Ending::Cause cause, std::string reason) {
   give_up_reader();
 }
 
+void Process::kill_at(Instant time) {
+  if (!ending_) sandbox_->kill_at(time);
+}
+
 void Process::live() {
   Threads checking(loop_);
   checking.spawn([this] { check_directory(); });

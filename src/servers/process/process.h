@@ -57,6 +57,8 @@ class Process {
   // Asks it to end, and kills it after its grace period.
   void terminate(proto::Ending::Cause cause, std::string reason);
   void kill(proto::Ending::Cause cause, std::string reason);
+  // As in `Sandbox`.
+  void kill_at(Instant time);
 
  private:
   void live();

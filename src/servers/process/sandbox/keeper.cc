@@ -12,6 +12,7 @@
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -170,8 +171,9 @@ class Keeper {
 
   // Returns once every process has gone.
   Result<void> watch() {
-    std::array<pollfd, 2> sources{{{socket_, POLLIN}, {child_signals_.get(), POLLIN}}};
     while (!reap()) {
+      std::array<pollfd, 3> sources{
+          {{socket_, POLLIN}, {child_signals_.get(), POLLIN}, {last_moment_.get(), POLLIN}}};
       const int usual = meter_ || status_ ? kMeterMilliseconds : -1;
       const int pause = stragglers_ ? static_cast<int>(stragglers_->pause().count()) : usual;
       poll(sources.data(), sources.size(), meter_ ? std::min(pause, usual) : pause);
@@ -179,6 +181,11 @@ class Keeper {
         const std::optional<Received> order = receive_note(socket_);
         if (!order) _exit(0);
         WICK_TRY(obey(*order));
+      } else if (sources[2].revents != 0) {
+        last_moment_ = {};
+        // They are stopped first, so that none takes another's death for the end of its work.
+        for (const int signal : {SIGSTOP, SIGKILL}) kill(-1, signal);
+        WICK_TRY(send_note(socket_, {.kind = Note::Kind::out_of_time}));
       }
       if (meter_ && meter_->over_limit()) {
         peak_memory_ = meter_->peak();
@@ -228,6 +235,7 @@ class Keeper {
   Result<void> obey(const Received& received) {
     const Note& order = received.note;
     if (order.kind == Note::Kind::start) return start(received.descriptors);
+    if (order.kind == Note::Kind::kill_after) return kill_after(std::max(order.value, 1));
     if (order.kind == Note::Kind::find_reader) {
       const std::vector<Descriptor>& given = received.descriptors;
       if (given.size() == 2 && awaits_input(given[0].get(), given[1].get()))
@@ -247,6 +255,12 @@ class Keeper {
     // A signal is for the command's process group, as a terminal's is.
     kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
     return {};
+  }
+
+  Result<void> kill_after(int64_t milliseconds) {
+    last_moment_ = Descriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+    const itimerspec time{.it_value = {milliseconds / 1000, milliseconds % 1000 * 1'000'000}};
+    return must(timerfd_settime(last_moment_.get(), 0, &time, nullptr), "set a timer");
   }
 
   bool awaits_input(int proc, int pipe) {
@@ -347,6 +361,7 @@ class Keeper {
   Descriptor plan_;
   Descriptor command_socket_;
   Descriptor child_signals_;
+  Descriptor last_moment_;  // A timer.
   pid_t command_ = 0;
   std::optional<int> status_;
   bool terminating_ = false;

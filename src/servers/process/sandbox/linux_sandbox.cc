@@ -217,6 +217,12 @@ class LinuxSandbox final : public Sandbox {
     hurry_.start(loop_.now() + kPatienceAfterKill);
   }
 
+  void kill_at(Instant time) override {
+    kill_at_ = time;
+    if (!edition_ && time != kNever)
+      tell({Note::Kind::kill_after, static_cast<int32_t>((time - loop_.now()) / 1ms)});
+  }
+
   void give_up_waiting() override {
     if (mount_.connection) mount_.give_up_waiting();
   }
@@ -266,6 +272,7 @@ class LinuxSandbox final : public Sandbox {
     }
     edition_ = {};
     for (const Note& note : std::exchange(early_notes_, {})) tell(note);
+    kill_at(kill_at_);
     return {};
   }
 
@@ -353,6 +360,8 @@ class LinuxSandbox final : public Sandbox {
         cut_short = make_ending(Ending::REFUSED,
                                 fmt::format("its submitter's present folder, {}, has been moved or replaced",
                                             plan.origin().path()));
+      } else if (note.kind == Note::Kind::out_of_time) {
+        cut_short = make_ending(Ending::KILLED, kUnitsLapsed, kKilledStatus);
       } else if (note.kind == Note::Kind::over_memory) {
         cut_short = ending_for_memory(plan);
       } else {
@@ -404,6 +413,7 @@ class LinuxSandbox final : public Sandbox {
   uint64_t input_written_ = 0;
   uint64_t input_read_at_exit_ = 0;
   Instant awaited_input_ = Instant::min();
+  Instant kill_at_ = kNever;
   bool held_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;

@@ -28,6 +28,7 @@ struct Note {
     signal_all,
     terminate,    // SIGTERM for all, and the command's exit no longer ends the others.
     find_reader,  // With its /proc and its input's pipe. It answers `awaits_input` if that is so.
+    kill_after,   // `value`: milliseconds. It then answers `out_of_time`.
     // To the node.
     awaits_input,
     failed,           // `text` says why.
@@ -37,6 +38,7 @@ struct Note {
     other_directory,  // The plan's `origin` is no longer at its path.
     executing,        // Sent before the `exec`, so without it the command has certainly not run.
     over_memory,
+    out_of_time,
     // Only if it has left other processes behind, and again whenever `value` changes: whether a filter is
     // being waited for.
     command_exited,
