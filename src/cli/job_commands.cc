@@ -93,9 +93,7 @@ OutputSink labelled_output(Command& command) {
 
 Result<void> submit_command(Command& command) {
   JobRequest request = parse_job_request(command, JobOption::Scope::queued_job);
-  if (has_unread_input())
-    print_error(
-        "a submitted job gets no standard input; put that in a file that it reads, or use `wick run`");
+  request.process.input = WICK_TRY(submitted_input());
   return command.with_client([&](Client& client) -> Result<void> {
     WICK_TRY(request.resolve(client));
     return print_started(command, WICK_TRY(Jobs(client).submit(request.process, request.options)));

@@ -8,8 +8,11 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 
+#include "cli/output.h"
 #include "platform/linux/descriptor.h"
+#include "protocol/descriptor.h"
 
 namespace wick::cli {
 namespace {
@@ -17,10 +20,11 @@ namespace {
 constexpr size_t kStartSize = 16 << 10;
 constexpr size_t kPieceSize = 256 << 10;
 constexpr size_t kMaxReplayed = 64 << 20;
+constexpr int kMillisecondsForCaller = 200;
 
-bool is_readable() {
+bool is_readable(int within_milliseconds = 0) {
   pollfd input{STDIN_FILENO, POLLIN, 0};
-  return poll(&input, 1, 0) == 1;
+  return poll(&input, 1, within_milliseconds) == 1;
 }
 
 // Whether the input has ended, so that all its bytes can be read without waiting.
@@ -44,14 +48,57 @@ bool in_background() {
   return foreground != -1 && foreground != getpgrp();
 }
 
+enum class Source : uint8_t {
+  pipeline,   // It was made for this command, and will end.
+  inherited,  // The caller reads it too.
+  caller,     // The caller may hold it open and never write, as `ssh` does.
+};
+
+Source source_of_stream() {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  const fs::path own = fs::read_symlink("/proc/self/fd/0", error);
+  Source source = Source::pipeline;
+  for (fs::directory_iterator at("/proc/" + std::to_string(getppid()) + "/fd", error), end; at != end;
+       at.increment(error)) {
+    std::error_code closed;
+    if (fs::read_symlink(at->path(), closed) != own) continue;
+    if (at->path().filename() == "0") return Source::inherited;
+    source = Source::caller;
+  }
+  return error || own.native().starts_with("socket:") ? Source::caller : source;
+}
+
+// A file's offset stays, since its next reader may be a loop.
+Result<std::string> read_to_end(bool is_file) {
+  std::string input(kMaxDescriptorSize + 1, '\0');
+  for (size_t size = 0; size < input.size();) {
+    is_readable(-1);
+    const size_t room = input.size() - size;
+    const ssize_t more = is_file ? pread(STDIN_FILENO, &input[size], room, static_cast<off_t>(size))
+                                 : read(STDIN_FILENO, &input[size], room);
+    if (more == 0 || (more < 0 && errno == EBADF)) return input.substr(0, size);
+    if (more < 0 && errno != EINTR && errno != EAGAIN) return system_error("cannot read the standard input");
+    size += std::max<ssize_t>(more, 0);
+  }
+  return fail(Code::too_large,
+              "a submitted job's input takes at most 1 MiB; have it read a file, and give it /dev/null");
+}
+
 }  // namespace
 
-bool has_unread_input() {
+Result<std::string> submitted_input() {
   struct stat status{};
-  if (fstat(STDIN_FILENO, &status) != 0) return false;
+  if (fstat(STDIN_FILENO, &status) != 0) return "";
   // A file that has been begun is a loop's list, or the calling script.
-  const bool is_fresh = S_ISREG(status.st_mode) && lseek(STDIN_FILENO, 0, SEEK_CUR) == 0;
-  return (is_fresh || S_ISFIFO(status.st_mode)) && bytes_waiting() > 0;
+  if (S_ISREG(status.st_mode) && lseek(STDIN_FILENO, 0, SEEK_CUR) == 0) return read_to_end(true);
+  if (!S_ISFIFO(status.st_mode) && !S_ISSOCK(status.st_mode)) return "";
+  const Source source = source_of_stream();
+  if (source == Source::pipeline || (source == Source::caller && is_readable(kMillisecondsForCaller)))
+    return read_to_end(false);
+  if (bytes_waiting() > 0)
+    print_error("the job gets no standard input, since that pipe is also its caller's");
+  return "";
 }
 
 JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(replayed), reading_(loop, 1) {

@@ -14,8 +14,9 @@
 
 namespace wick::cli {
 
-// Whether a file or pipe has bytes that seem to be meant for this command.
-bool has_unread_input();
+// All the input of a job that is only submitted. What belongs to the caller, as a loop's list does, is left
+// out.
+Result<std::string> submitted_input();
 
 class JobInput {
  public:

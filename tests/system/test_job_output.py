@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import ClusterTest, eventually
 
 import wick
 
@@ -105,7 +105,7 @@ class Reports(ClusterTest):
         with open(self.cluster.scratch / "list", "rb", buffering=0) as lines:
             with self.cluster.start("submit", "true", stdin=lines, stdout=subprocess.PIPE,
                                     stderr=subprocess.PIPE) as submit:
-                self.assertIn(b"no standard input", submit.communicate()[1])
+                self.assertEqual(submit.communicate()[1], b"")
             script = "echo started; until test -e go; do sleep 0.05; done"
             with self.cluster.start("run", "sh", "-c", script, stdin=lines, stdout=subprocess.PIPE) as run:
                 run.stdout.readline()
@@ -127,7 +127,33 @@ class Reports(ClusterTest):
             run.terminate()
             self.assertEqual(run.wait(), -signal.SIGTERM)
 
-    @known_bug("a submitted job gets no standard input")
+    def output_of(self, job):
+        self.cluster.run("wait", job)
+        return self.cluster.text("logs", job)
+
     def test_a_submitted_script_runs(self):
         job = self.cluster.text("submit", "sh", input=b"echo ran")
-        self.assertEqual(self.cluster.text("wait", job), "ran")
+        self.assertEqual(self.output_of(job), "ran")
+
+    def outputs_of_jobs(self, script):
+        jobs = subprocess.check_output(["bash", "-ec", script], cwd=self.cluster.scratch,
+                                       env=self.cluster.env, stdin=subprocess.DEVNULL, text=True)
+        return [self.output_of(job) for job in jobs.split()]
+
+    def test_so_it_does_however_it_is_given(self):
+        for script in ("echo echo ran > script; timeout 99 wick submit sh < script",
+                       "(sleep 1; echo echo ran) | wick submit sh", "wick submit sh <<< 'echo ran'; :",
+                       "wick submit sh < <(echo echo ran); :"):
+            self.assertEqual(self.outputs_of_jobs(script), ["ran"], script)
+
+    def test_a_loops_list_is_no_submitted_jobs_input(self):
+        loop = 'while read n; do echo $(wick submit -- sh -c "echo $n; cat"); done'
+        for script in (f"seq 3 | {loop}", f"seq 3 > list; {loop} < list"):
+            self.assertEqual(self.outputs_of_jobs(script), ["1", "2", "3"], script)
+
+    def test_submit_does_not_wait_for_an_input_that_its_caller_leaves_open(self):
+        with self.cluster.start("submit", "true", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as submit:
+            self.assertEqual(submit.wait(120), 0)
+
+    def test_an_input_that_does_not_fit_is_refused(self):
+        self.assertIn(b"1 MiB", self.cluster.run("submit", "sh", input=bytes(2 << 20), status=1).stderr)
