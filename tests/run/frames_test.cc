@@ -68,9 +68,10 @@ TEST(Frames, AGoodTokenExcusesNoMistypedOne) {
     const std::vector<std::string> arguments = {"render", "--frame={frame}", text};
     return check_frame_tokens({arguments, {}, {}}, must(parse_frames("1-4")));
   };
-  for (const char* slip : {"{frame04}", "{frame;04}", "{frame.04}", "{frame=04}", "{frame%04d}", "{frames}",
-                           "{frame+1}", "{end_frame}", "{farme:04}", "{fram}", "{framme}", "f.{frame:04.exr",
-                           "{frame)", "${frame}", "${FRAME}", "frame=1 {frame.04}", "--thread 2 ${frame}"})
+  for (const char* slip :
+       {"{frame04}", "{frame;04}", "{frame.04}", "{frame=04}", "{frame%04d}", "{frames}", "{frame+1}",
+        "{end_frame}", "{farme:04}", "{fram}", "{frane}", "{framme}", "f.{frame:04.exr", "{frame)",
+        "${frame}", "${FRAME}", "frame=1 {frame.04}", "--thread 2 ${frame}"})
     EXPECT_CODE(check(slip), Code::invalid) << slip;
   for (const char* code :
        {"$ENV{WICK_FRAME}", "${FRAME:-$WICK_FRAME}", ": ${frame:=$WICK_FRAME}; echo ${frame}",
@@ -78,6 +79,18 @@ TEST(Frames, AGoodTokenExcusesNoMistypedOne) {
         "start_frame, step = {frame}, 1; print(f'{start_frame}')", "{frames++}", "{frames += $1}",
         "frame_rate = 24; print(f'{frame_rate}')", "{farm}", "{fname}", "%{frame_num}",
         ". ./shot; echo ${FRAME_RATE}", "while read -r frame; do ${frame}; done"})
+    EXPECT_TRUE(check(code)) << code;
+}
+
+TEST(Frames, AnyWordInAFramesPlaceIsRefusedIfThereIsNoToken) {
+  const auto check = [](const std::string& text, const std::vector<std::string>& outputs = {}) {
+    return check_frame_tokens({{&text, 1}, outputs, {}}, must(parse_frames("1-4")));
+  };
+  for (const char* slip : {"{frane}", "{rfame}", "{frm}", "{f}", "{lastframe}", "out_{n}.exr", "{number:04}"})
+    EXPECT_CODE(check(slip), Code::invalid) << slip;
+  EXPECT_CODE(check("render {frame}", {"out_{n}.exr"}), Code::invalid);
+  for (const char* code : {"awk '{print}'", "${shot}.exr", "f{1..9}.exr", "[0-9]{4}.exr", "{}.exr", "{name}",
+                           "n = 3; open(f'{n}.exr')", "{frame}_{layer}.exr"})
     EXPECT_TRUE(check(code)) << code;
 }
 

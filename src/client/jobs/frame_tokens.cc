@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <set>
 
@@ -55,12 +56,16 @@ std::string_view leading_name(std::string_view text) {
   return {text.begin(), std::ranges::find_if_not(text, is_name_letter)};
 }
 
-// Whether the name has the word "frame", or is that word with its letters jumbled, or one left out or
-// doubled.
+// Whether the name has the word "frame", or is that word with its letters jumbled, or one left out,
+// doubled or mistyped.
 bool resembles_frame(std::string name) {
   constexpr std::string_view kSortedLetters = "aefmr";
   if (name == "wick_frame") return false;
   if (name.starts_with("frame") || name.ends_with("_frame")) return true;
+  constexpr std::string_view kWord = "frame";
+  if (name.size() == kWord.size() && name != "flame" && name != "fname" &&
+      std::inner_product(name.begin(), name.end(), kWord.begin(), 0, std::plus(), std::not_equal_to()) == 1)
+    return true;
   if (!name.starts_with('f') || name == "farm" || name.size() > kSortedLetters.size() + 1) return false;
   name.erase(std::unique(name.begin(), name.end()), name.end());
   std::ranges::sort(name);
@@ -167,6 +172,39 @@ std::unexpected<Error> not_a_token(std::string_view text) {
                   quoted_name(text)));
 }
 
+// Braces round one word, where only a frame's number makes sense: in a file's name, or with a padding.
+std::optional<std::string_view> stand_in_for_token(const FramedCommand& command, std::string_view text) {
+  for (size_t at = 0; (at = text.find('{', at)) != std::string_view::npos; ++at) {
+    const std::string_view name = leading_name(text.substr(at + 1, kLongestToken));
+    const size_t end = text.find_first_not_of(":%d0123456789", at + 1 + name.size());
+    if (name.empty() || std::isdigit(static_cast<unsigned char>(name.front())) != 0 ||
+        end == std::string_view::npos || text[end] != '}')
+      continue;
+    const Token token{Kind::unknown, text.substr(at, end + 1 - at)};
+    if ((at > 0 && std::string_view("$%").contains(text[at - 1])) || is_assigned(command, token)) continue;
+    const std::string word = lower_case(std::string(name));
+    const auto shared =
+        std::ranges::count_if(std::string_view("frame"), [&](char letter) { return word.contains(letter); });
+    const bool is_near = word == "f" || word.contains("frame") ||
+                         (shared >= 3 && std::ssize(word) <= shared + 1 && word.contains('r'));
+    if (is_near || token.text.contains(':') || text.substr(end).starts_with("}.")) return token.text;
+  }
+  return std::nullopt;
+}
+
+// With no good token in the arguments, or in an output, all the frames would write one file.
+Result<void> check_stand_ins(const FramedCommand& command, bool has_good_token) {
+  for (const std::string& output : command.outputs) {
+    const auto word = tokens_in(output).empty() ? stand_in_for_token(command, output) : std::nullopt;
+    if (word) return not_a_token(*word);
+  }
+  for (const std::string& argument : command.arguments) {
+    const auto word = has_good_token ? std::nullopt : stand_in_for_token(command, argument);
+    if (word) return not_a_token(*word);
+  }
+  return {};
+}
+
 // `has_good_token` says whether the command learns its frame in some other way.
 Result<void> check_argument(const FramedCommand& command, std::string_view argument, bool has_good_token) {
   if (const auto unclosed = unclosed_token(argument)) return not_a_token(*unclosed);
@@ -240,6 +278,7 @@ Result<void> check_frame_tokens(const FramedCommand& command, std::span<const Ch
   }
   for (const std::string& argument : command.arguments)
     WICK_TRY(check_argument(command, argument, told_first || told_last));
+  WICK_TRY(check_stand_ins(command, told_first || told_last));
   const bool chunked = std::ranges::any_of(chunks, [](Chunk chunk) { return chunk.first != chunk.last; });
   if (chunked && told_first && !told_last && std::ranges::none_of(command.outputs, is_for_each_frame)) {
     return fail(
