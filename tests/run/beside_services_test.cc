@@ -27,12 +27,13 @@ TEST(BesideServices, ALargeJobWaitsForAProcessorThatCanEmpty) {
   });
 }
 
-bool large_job_runs_beside_a_service_that_lasts(Duration life) {
+bool large_job_runs_beside_a_service_that_lasts(const std::vector<Duration>& lives) {
   bool ran = false;
   Studio::test({.processors = 2, .slots = 4}, [&](Studio& studio) {
     const auto uneven = [&](Execution& run) { return run.exit_after(1min + studio.random(1min)); };
     submit(studio, uneven, 1, {.frames = "1-1000"});
-    submit(studio, lasting(life), 2, {.service = true});
+    const auto live = [&](Execution& run) { return run.exit_after(lives[run.attempt % lives.size()]); };
+    submit(studio, live, 2, {.service = true});
     studio.sleep(1s);
     const Capability large = submit(studio, lasting(1s), 7, {.priority = 10});
     ran = studio.jobs().result(large, studio.now() + 130s).has_value();
@@ -41,11 +42,15 @@ bool large_job_runs_beside_a_service_that_lasts(Duration life) {
 }
 
 TEST(BesideServices, OneThatKeepsEndingDoesNotChaseTheHoldAway) {
-  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts(6s));
+  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts({6s}));
 }
 
 TEST(BesideServices, NorDoesOneThatLastsALittleLonger) {
-  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts(12s));
+  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts({12s}));
+}
+
+TEST(BesideServices, NorDoesOneThatPausesNowAndThen) {
+  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts({12s, 1s, 1s, 1s, 1s}));
 }
 
 TEST(BesideServices, NoProcessorIsLeftToEmptyForOneThatHasNoPlace) {
@@ -122,8 +127,8 @@ bool draining_p1_keeps_all_running(const std::string& tight, const std::string& 
 }
 
 TEST(BesideServices, NorDoesItStrandOneOfAnotherSize) {
-  if (!draining_p1_keeps_all_running("p0", "p2") || !draining_p1_keeps_all_running("p2", "p0"))
-    GTEST_SKIP() << "expected failure: a drained service takes the only room that another fits in";
+  EXPECT_TRUE(draining_p1_keeps_all_running("p0", "p2"));
+  EXPECT_TRUE(draining_p1_keeps_all_running("p2", "p0"));
 }
 
 TEST(BesideServices, OneThatWasFencedStartsAgainAlthoughTheLeaderIsLostMeanwhile) {

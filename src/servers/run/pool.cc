@@ -34,7 +34,7 @@ bool Processor::can_run_when_empty(const stored::Job& job) const {
 }
 
 bool Processor::has_room(Need need) const {
-  const bool has_place = need.kind == Need::Kind::service ? services < kMaxServices
+  const bool has_place = need.kind == Need::Kind::service ? services + promised_services < kMaxServices
                          : need.kind == Need::Kind::extra ? extras < kExtraSlots
                                                           : slots_in_use() < boot().slots();
   return state() == proto::ProcessorStatus::UP && has_place && epochs.size() < kMaxSlots &&
@@ -208,6 +208,22 @@ void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need)
   if (need.kind == Need::Kind::extra) --processor.extras;
   processor.reserved = processor.reserved - need;
   update(processor);
+}
+
+void Pool::promise(uint64_t job, Promise promise) {
+  end_promise(job);
+  Processor& processor = at(promise.processor);
+  ++processor.promised_services;
+  processor.reserved = processor.reserved + promise.need;
+  promises_.emplace(job, std::move(promise));
+}
+
+void Pool::end_promise(uint64_t job) {
+  const auto promise = promises_.extract(job);
+  if (!promise) return;
+  Processor& processor = at(promise.mapped().processor);
+  --processor.promised_services;
+  processor.reserved = processor.reserved - promise.mapped().need;
 }
 
 bool Pool::any_up(const Filter& passes) const {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -12,6 +13,8 @@
 #include "servers/run/journal.h"
 
 namespace wick::run {
+
+class Job;
 
 inline constexpr uint32_t kMaxServices = 16;  // On one processor.
 inline constexpr uint32_t kExtraSlots = 4;    // On each processor. See extra_queue.h.
@@ -50,7 +53,8 @@ struct Processor {
   uint64_t last_extra = 0;
   // The jobs for which attempts here were pre-empted. While there are any, its room is kept for rushed jobs.
   std::set<uint64_t> cleared_for;
-  Need reserved;
+  Need reserved;  // With what is promised.
+  uint32_t promised_services = 0;
   // The services that have run for long enough to be expected to stay, and what they reserve.
   uint32_t lasting_services = 0;
   Need reserved_for_good;
@@ -118,6 +122,16 @@ class Pool {
   void note_use(Processor& processor);
   void release(Processor& processor, uint64_t job, uint32_t slot, Need need);
 
+  // Room that is kept for a service's next attempt, by its job's id. A new leader knows of none.
+  struct Promise {
+    uint64_t processor = 0;
+    Need need;
+    std::shared_ptr<const Job> job;
+  };
+  const std::map<uint64_t, Promise>& promises() const { return promises_; }
+  void promise(uint64_t job, Promise promise);
+  void end_promise(uint64_t job);
+
   // Whether any is up and has a free slot.
   bool any_open() const { return !open_.empty(); }
   // Of those that do and pass the filter, the least loaded on the least loaded machine.
@@ -163,6 +177,7 @@ class Pool {
   Journal& journal_;
   std::map<uint64_t, Processor> processors_;
   std::map<std::string, uint64_t> ids_;
+  std::map<uint64_t, Promise> promises_;
   std::map<uint64_t, Part> parts_;  // By processor.
   std::map<uint32_t, Machine> machines_;
   std::map<Rank, const Machine*> open_;

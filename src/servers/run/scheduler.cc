@@ -56,6 +56,7 @@ std::vector<const Processor*> Scheduler::choose_understudies(const Job& job) {
 // Services are spread out, so that the loss of one processor interrupts few. One that keeps
 // restarting would always find the held processor the emptiest, so that comes last.
 Processor* Scheduler::place_service(const Job& job) {
+  pool_.end_promise(job.id());
   const auto load = [&](const Processor& each) {
     return std::tuple(each.id() == last_held_, each.services, each.slots_in_use(), each.last_used);
   };

@@ -31,6 +31,7 @@ class Scheduler {
   // For a job that has just started. Of the processors that would get the next two of its kind, this gives
   // those that lack its program. The caller must have them fetch it.
   std::vector<const Processor*> choose_understudies(const Job& job);
+  bool is_emptying(uint64_t processor) const { return processor == last_held_; }
 
  private:
   std::optional<Choice> choose(Job& job, Holds held);

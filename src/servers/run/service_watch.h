@@ -17,10 +17,9 @@ class ServiceWatch {
   void close() { threads_.cancel(); }
 
  private:
-  // By processor: the room that one round has meant for services that must move, and how many those are.
-  using Promised = std::map<uint64_t, std::pair<Need, uint32_t>>;
-
-  void tick(Processor& processor, Promised& promised);
+  void end_unused_promises();
+  bool keep_room_elsewhere(const Placement& attempt);
+  void tick(Processor& processor);
 
   ServerContext& context_;
   Pool& pool_;
