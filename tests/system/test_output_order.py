@@ -134,13 +134,37 @@ class OrderTest(RaceTest):
             self.end(task)
         self.assertEqual(shell("cat b c", self.b), "newnew")
 
-    @known_bug("a listing under a lock lacks the outputs that were written under it")
     def test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once(self):
         for _, take, release in (FLOCK, MKDIR):
             shell("rm -rf ./*; mkdir v", self.a)
             self.job(f"{take}; n=$(ls v | wc -l); echo $n > v/{{frame}}; {release}; sleep 0.1",
                      "--frames=1-12", "--output=v/{frame}")
             self.assertCountEqual(map(int, shell("cat v/*", self.b).split()), range(12))
+
+    def test_they_need_not_wait_for_that(self):
+        for _, take, release in (FLOCK, MKDIR):
+            for count in ("ls v", "find v -type f -size 2c"):
+                shell("rm -rf ./*; mkdir v; echo 0 > v/m", self.a)
+                script = f"{take}; n=$({count} | wc -l); echo $n > v/$0; {release}"
+                for task in [self.ready(name, script, f"v/{name}") for name in "azb"]:
+                    self.end(task)
+                self.assertEqual(shell("cd v; cat m a z b", self.b), "0\n1\n2\n3\n")
+
+    def test_a_read_of_a_name_from_such_a_listing_waits(self):
+        (self.a / "v").mkdir()
+        first = self.ready("a", "flock l sh -c 'printf new > v/a'", "v/a")
+        second = self.launch_waiter("b", "flock l sh -c 'cat v/* > b'", "b")
+        self.end(first)
+        self.end(second)
+        self.assertEqual((self.b / "b").read_text(), "new")
+
+    @known_bug("only a task with declared outputs lists those that others wrote under its lock")
+    def test_a_workstation_counts_them_too(self):
+        (self.a / "v").mkdir()
+        task = self.ready("a", "flock l sh -c 'echo 0 > v/a'", "v/a")
+        listed = shell("flock l ls v", self.a)
+        self.end(task)
+        self.assertEqual(listed, "a\n")
 
     def test_frames_that_list_each_others_outputs_at_length_under_a_lock_all_succeed(self):
         (self.a / "v").mkdir()

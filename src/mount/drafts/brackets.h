@@ -49,6 +49,7 @@ class Brackets {
 
   // The digests of the locks that others cannot have now.
   std::set<uint64_t> held() const;
+  bool may_hold_any() const { return !taken_[0].empty() || !taken_[1].empty() || !locked_.empty(); }
 
   void made(const Place& place, bool exclusively);
   // These three come before the change, and block if it ends a bracket. The first is for any name but an

@@ -1,8 +1,11 @@
 #include "mount/drafts/coming_outputs.h"
 
+#include <sys/stat.h>
+
 #include <ranges>
 
 #include "client/claims/claimant.h"
+#include "client/names/cached_directories.h"
 #include "mount/tree.h"
 #include "protocol/claim_limits.h"
 #include "protocol/directory_cache.wick.h"
@@ -21,6 +24,17 @@ std::vector<uint64_t> held_among(const std::set<uint64_t>& held, const std::vect
   if (std::ranges::count(locks, kAnyLock) > 0) found.insert(found.end(), held.begin(), held.end());
   found.resize(std::min(found.size(), kMostLockDigests));
   return found;
+}
+
+Entry entry_of(const proto::FetchReply::Coming& output) {
+  const proto::OutputPreview& preview = output.preview();
+  Entry entry = {.name = output.name(),
+                 .kind = preview.is_file() ? EntryKind::file : EntryKind::symlink,
+                 .mode = preview.mode() & ALLPERMS};
+  entry.size = preview.size();
+  entry.modified = entry.changed = preview.modified();
+  entry.serial = preview.serial();
+  return entry;
 }
 
 Error looked_too_early(const std::string& name) {
@@ -49,6 +63,68 @@ Result<bool> ComingOutputs::await(const Capability& folder, std::span<const Comi
     }
   }
   return has_waited;
+}
+
+Result<proto::FetchReply> ComingOutputs::fetch(const Capability& folder, proto::FetchRequest request) {
+  request.set_wants_coming(true);
+  request.set_claimant(claimant_of(tree_.client));
+  return tree_.read([&](const Client& client) {
+    return proto::DirectoryCacheStub(client.session.kernel()).fetch(folder, request, {client.deadline()});
+  });
+}
+
+Result<std::vector<Entry>> ComingOutputs::entries_in(const Inode& folder) {
+  std::vector<Entry> entries;
+  const Capability directory = folder.entry.capability;
+  if (tree_.outputs.empty() || !tree_.brackets.may_hold_any() || folder.entry.sealed ||
+      tree_.claimed.includes(directory.object))
+    return entries;
+  // A name that has an intent with locks is never leased.
+  NameCache& cache = tree_.client.session.name_cache();
+  const CachedDirectory* cached = cache.known_directory_time(directory) ? cache.cached(directory) : nullptr;
+  if (cached != nullptr && cached->listable()) return entries;
+  proto::FetchRequest request;
+  request.set_lists(true);
+  request.set_page_limit(1);
+  const Result<proto::FetchReply> reply = fetch(directory, request);
+  // The listing itself reports a folder that has gone.
+  if (!reply && is_outage(reply.error())) return fail(reply.error());
+  if (!reply || reply->coming().empty()) return entries;
+  const std::set<uint64_t> held = tree_.brackets.held();
+  for (const proto::FetchReply::Coming& each : reply->coming()) {
+    if (!each.has_preview() || each.claimant_mark() == mark_of(claimant_of(tree_.client)) ||
+        is_journal(each.name()) || held_among(held, {each.locks().begin(), each.locks().end()}).empty() ||
+        WICK_TRY(is_own(directory, each.name())))
+      continue;
+    listed_[{directory.object, each.name()}] = entries.emplace_back(entry_of(each)).serial;
+  }
+  return entries;
+}
+
+Result<InodeRef> ComingOutputs::preview(const Place& place) {
+  if (listed_.empty() || !listed_.contains(place.key())) return nullptr;
+  const Capability folder = directory_of(place);
+  proto::FetchRequest request;
+  request.set_name(place.name);
+  const proto::FetchReply reply = WICK_TRY(fetch(folder, request));
+  const auto saved = WICK_TRY(tree_.client.session.name_cache().lookup(tree_.client, folder, place.name));
+  const auto listed = listed_.find(place.key());
+  if (saved.value || listed == listed_.end() || tree_.inodes.unpublished(*place.parent, place.name))
+    return nullptr;
+  for (const proto::FetchReply::Coming& each : reply.coming()) {
+    if (!each.preview().is_file() || each.preview().serial() != listed->second) continue;
+    InodeRef inode = tree_.inodes.add(place.parent, entry_of(each));
+    Inodes::unlink(*inode);
+    inode->is_preview = true;
+    return inode;
+  }
+  return nullptr;
+}
+
+bool ComingOutputs::end_preview(const Inode& inode) {
+  if (inode.is_preview)
+    std::erase_if(listed_, [&](const auto& each) { return each.second == inode.entry.serial; });
+  return inode.is_preview;
 }
 
 Result<bool> ComingOutputs::is_own(const Capability& folder, const std::string& name) {

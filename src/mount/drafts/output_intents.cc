@@ -20,6 +20,13 @@ OutputIntents::Output& OutputIntents::output_at(const Target& name) {
   return outputs_.try_emplace(key_of(name), name, tree_.loop).first->second;
 }
 
+InodeRef OutputIntents::draft_at(const Target& name) const {
+  for (const InodeRef& folder : tree_.inodes.directories(name.start.port, name.start.object)) {
+    if (InodeRef draft = tree_.inodes.unpublished(*folder, name.names.front())) return draft;
+  }
+  return nullptr;
+}
+
 void OutputIntents::note_write(const Inode& file) {
   if (file.parent && tree_.outputs.may_cover(file.entry.name)) note_write({file.parent, file.entry.name});
 }
@@ -75,9 +82,13 @@ void OutputIntents::catch_up() {
 void OutputIntents::add_lock(const Target& output, std::span<const uint64_t> digests, uint64_t folder,
                              bool has_looked) {
   Output& known = output_at(output);
-  const auto terms = [&] { return std::tuple(known.locks.size(), known.crowded.empty(), known.has_looked); };
+  const auto terms = [&] {
+    return std::tuple(known.locks.size(), known.crowded.empty(), known.has_looked, known.new_size);
+  };
   const auto before = terms();
   known.has_looked |= has_looked;
+  if (const InodeRef draft = draft_at(output); draft && draft->entry.version == 0)
+    known.new_size = draft->entry.size;
   for (const uint64_t digest : digests) {
     if (known.locks.size() < kMostLockDigests) known.locks.insert(digest);
     if (!known.locks.contains(digest)) known.crowded.insert(folder);
@@ -133,6 +144,14 @@ Result<void> OutputIntents::ask(Output& output) {
   terms.set_has_looked(output.has_looked);
   terms.mutable_locks()->Assign(output.locks.begin(), output.locks.end());
   if (!output.crowded.empty()) terms.add_locks(kAnyLock);
+  if (const InodeRef draft = output.locks.empty() ? nullptr : draft_at(output.name)) {
+    proto::OutputPreview& preview = *terms.mutable_preview();
+    preview.set_is_file(draft->is(EntryKind::file));
+    preview.set_mode(draft->entry.mode);
+    preview.set_size(draft->entry.size);
+    preview.set_modified(draft->entry.modified);
+    preview.set_serial(draft->serial);
+  }
   Client client = tree_.client;
   if (output.locks.empty()) client.timeout = kPatienceWithClaims;
   WICK_TRY(

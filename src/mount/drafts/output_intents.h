@@ -54,11 +54,13 @@ class OutputIntents {
     uint64_t posted = 0;
     bool is_put_off = false;
     bool has_looked = false;
+    std::optional<uint64_t> new_size = std::nullopt;  // At the last lock, if it has no old version.
     std::set<uint64_t> locks = {};
     std::set<uint64_t> crowded = {};  // The folders of the locks that there was no room for.
   };
 
   Output& output_at(const Target& name);
+  InodeRef draft_at(const Target& name) const;
   void want(Output& output);
   void catch_up_soon();
   Result<void> ask(Output& output);

@@ -209,6 +209,13 @@ void on_init(void* /*owner*/, fuse_conn_info* connection) {
   connection->time_gran = 1;
 }
 
+// Linux then looks the name up again.
+bool refuses_preview(fuse_req_t raw, fuse_ino_t id) {
+  const bool is_preview = dispatcher(raw).tree.coming_outputs.end_preview(*inode_at(raw, id));
+  if (is_preview) fuse_reply_err(raw, ESTALE);
+  return is_preview;
+}
+
 // A size is checked before anything else is done, so that its refusal changes nothing.
 bool refuses_size(fuse_req_t raw, uint64_t size) {
   if (size > files::kMaxFileSize) fuse_reply_err(raw, EFBIG);
@@ -217,6 +224,7 @@ bool refuses_size(fuse_req_t raw, uint64_t size) {
 
 void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
   if (dispatcher(raw).tree.kernel_turns.takes_change(raw, id, *values, which)) return;
+  if (refuses_preview(raw, id)) return;
   if ((which & FUSE_SET_ATTR_SIZE) != 0 && refuses_size(raw, values->st_size)) return;
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
@@ -440,6 +448,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                  flags);
   };
   on.link = [](fuse_req_t raw, Id id, Id parent, const char* name) {
+    if (refuses_preview(raw, id)) return;
     dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     // The first name keeps its bytes, so it is no argument of the change.
     const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request, const Place& place) {
@@ -480,6 +489,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
 void add_file_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.open = [](fuse_req_t raw, Id id, fuse_file_info* file) {
+    if (refuses_preview(raw, id)) return;
     const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
     if ((file->flags & O_ACCMODE) != O_WRONLY)
       dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));

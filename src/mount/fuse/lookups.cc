@@ -249,6 +249,10 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   // A directory's search bit does not bind a workstation's root.
   if (tree.inodes.uid() != 0 || tree.processes.for_job()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
+  if (const InodeRef preview = WICK_TRY(tree.coming_outputs.preview({parent, name}))) {
+    if (!request.is_answered()) tree.replies.answer(request, preview);
+    return {};
+  }
   InodeRef found = WICK_TRY(find(tree, parent, name));
   if (const InodeRef next = tree.retries.sent_to(request, {parent, name})) found = next;
   // The name may change while the other is looked up.

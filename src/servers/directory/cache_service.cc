@@ -78,10 +78,11 @@ void add_passed_claims(NameGroup& names, const View& view, uint64_t directory,
     if (!is_intent(*claim)) continue;
     // Nothing else would end a dead processor's intent, which keeps the name out of the caches.
     if (Duration(claim->granted()) + kIntentDoubtedAfter < view.time()) names.recalls().contest(claim->id());
-    if (claim->locks().empty() || request.lists()) continue;
+    if (claim->locks().empty() || (request.lists() && !request.wants_coming())) continue;
     proto::FetchReply::Coming& coming = *reply.add_coming();
     coming.set_name(claim->name());
     coming.set_claimant_mark(mark_of(claim->claimant()));
+    if (claim->has_preview()) *coming.mutable_preview() = claim->preview();
     digests += claim->locks_size();
     digests <= kMostDigestsSent ? coming.mutable_locks()->CopyFrom(claim->locks())
                                 : coming.add_locks(kAnyLock);

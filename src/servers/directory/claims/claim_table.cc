@@ -34,6 +34,8 @@ Result<stored::Claim> new_claim(const Group& group, const Call& call, const prot
     *claim.mutable_locks() = terms.locks();
     std::ranges::sort(*claim.mutable_locks());
     claim.set_has_looked(terms.has_looked());
+    if (terms.has_preview() && is_open(Gate::trails_and_previews, group.version()))
+      *claim.mutable_preview() = terms.preview();
     if (terms.renews()) claim.set_fate(stored::Claim::REVOKED);
   }
   claim.set_claimant(claimant != 0 ? claimant : terms.id());
