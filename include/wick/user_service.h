@@ -37,6 +37,9 @@ class UserService {
   virtual Result<void> serve(Handler handler) = 0;
   // Has `serve` give the port up, so that a successor need not wait. Never blocks.
   virtual void stop() = 0;
+  // Has new callers wait, for an instance whose successor starts only after its end. Blocks until the calls
+  // in progress have ended.
+  virtual void hold_callers(Instant deadline) = 0;
 
   // Whether a handler may start now; safe from any system thread. `serve` checks this itself, but a handler
   // that first waits for a lock checks it again, and answers `busy` if it fails.

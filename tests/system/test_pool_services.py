@@ -1,6 +1,6 @@
 """A service on the pool keeps its callers through its own forks, and through a drain."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import test_gateway
 from cluster import eventually
@@ -90,6 +90,24 @@ class PoolServices(test_gateway.WithPython):
         _, service = self.start(FORK)
         for op in (1, 3, 2, 3):
             self.assertEqual(self.w.call(service, op), b"parent")
+
+    def test_new_callers_wait_while_a_stopping_one_finishes_a_long_call(self):
+        self.cluster.run("rm", "/software/go", status=None)
+        job, service = self.start(HOLD.replace("os._exit(0)", "time.sleep(5); os._exit(0)"))
+        first = self.w.call(service, 2)
+        callers = self.enterContext(ThreadPoolExecutor())
+        held = callers.submit(self.w.call, service, 1, timeout=120)
+        eventually(lambda: b"held" in job.logs())
+        self.cluster.run("drain", "--undo", "p0", "p1")
+        self.cluster.run("drain", first.decode())
+
+        def call_until_it_has_moved():
+            while self.w.call(service, 2, timeout=120) == first:
+                pass
+        later = callers.submit(call_until_it_has_moved)
+        wait([later], timeout=5)  # A caller gives a missing service up sooner.
+        self.cluster.run("put", "-", "/software/go")
+        self.assertEqual((held.result(), later.result()), (first, None))
 
     def test_a_drain_lets_calls_finish_and_then_sends_sigterm(self):
         job, service = self.start(HOLD)

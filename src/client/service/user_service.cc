@@ -176,6 +176,11 @@ class LeasedService final : public UserService {
     return *outcome_;
   }
 
+  void hold_callers(Instant deadline) override {
+    holds_callers_ = true;
+    while (calls_ > 0 && session_.loop().now() < deadline) session_.loop().sleep_for(kLookAtRepliesEvery);
+  }
+
   void stop() override { finish({}); }
   Duration lease_left() const override { return tenure_.left(); }
   bool may_serve() const override { return tenure_.held(); }
@@ -183,6 +188,10 @@ class LeasedService final : public UserService {
   Result<Instant> start_by(const Call& call) override {
     if (outcome_) return fail(Code::busy);
     const Caller caller = WICK_TRY(caller_of(call));
+    if (holds_callers_) {
+      last_reply_ = session_.loop().now();
+      return fail(Code::busy, "the service is about to move");
+    }
     Permits& permits = session_.permits();
     const Instant deadline = session_.loop().now() + kLeasePatience;
     // Removing the owner waits for both verdicts' lease, whereas the port's lease may run on for a while.
@@ -244,6 +253,7 @@ class LeasedService final : public UserService {
   RunningAttempts attempts_;
   Turns turns_;
   bool started_ = false;
+  bool holds_callers_ = false;
   Instant last_reply_ = Instant::min();
   size_t calls_ = 0;
   std::optional<Result<void>> outcome_;

@@ -95,7 +95,7 @@ Instant Transaction::advance(Instant now) {
 }
 
 Instant Transaction::wait_in_line(Instant now) {
-  const Instant hopeless_at = started_ + kPatienceWithAbsence;
+  const Instant hopeless_at = std::max(started_, not_before_) + kPatienceWithAbsence;
   return std::min(route_.wait_in_line(place_in_line_, now), now < hopeless_at ? hopeless_at : kNever);
 }
 
@@ -217,11 +217,13 @@ void Transaction::back_off() {
       jittered(endpoint_.loop(), doubled(first, backoffs_++, endpoint_.tuning().longest_busy_pause));
 }
 
+// A service that has been busy was there until then.
 bool Transaction::is_hopeless(Instant now) const {
   if (has_copies()) return false;
   const Route::Absence absence = route_.absence();
   return absence == Route::Absence::for_good ||
-         (absence == Route::Absence::for_now && now - started_ >= kPatienceWithAbsence);
+         (absence == Route::Absence::for_now &&
+          now - std::max(started_, not_before_) >= kPatienceWithAbsence);
 }
 
 Result<Message> Transaction::give_up() {

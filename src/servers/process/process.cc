@@ -185,7 +185,7 @@ void Process::wait_out_grace() {
   Threads signalling(loop_);
   signalling.spawn([this, gateway = order_.gateway] {
     if (!gateway) return;
-    gateway->give_up_ports(loop_.now() + order_.grace / 2);
+    gateway->hold_callers(loop_.now() + order_.grace / 2);
     if (running_) sandbox_->terminate();
   });
   const std::string pass = client_.login.file_pass.wire();

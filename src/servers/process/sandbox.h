@@ -79,9 +79,11 @@ class Gateway {
  public:
   virtual ~Gateway() = default;
 
-  // Its ports take no more calls. Blocks until those in progress have been answered. The command is not told.
-  virtual void give_up_ports(Instant /*deadline*/) {}
+  // New calls wait for its successor. Blocks until those in progress have been answered. The command is not
+  // told.
+  virtual void hold_callers(Instant /*deadline*/) {}
   // For when the command has exited. No more calls are made, and the ending is told what became of the rest.
+  // May block.
   virtual void conclude(proto::Ending& /*ending*/) {}
 };
 

@@ -23,6 +23,7 @@ constexpr size_t kMaxConnections = 256;
 constexpr size_t kMaxCalls = 64;
 constexpr size_t kMaxPorts = 8;
 constexpr Duration kPauseWithoutDescriptors = 100ms;
+constexpr Duration kPatienceWithPorts = 1s;
 
 using Header = GatewayStream::Header;
 
@@ -49,13 +50,19 @@ class LinuxGateway final : public Gateway {
     return {};
   }
 
-  void give_up_ports(Instant deadline) override {
-    for (const auto& [key, service] : services_) service->host().stop();
-    port_closed_.wait_for([this] { return services_.empty(); }, deadline);
+  void hold_callers(Instant deadline) override {
+    Threads holders(loop_);
+    for (const auto& [key, host] : hosts_) holders.spawn([=, host = host] { host->hold_callers(deadline); });
+    holders.join();
+    holds_callers_ = true;
   }
 
   void conclude(proto::Ending& ending) override {
     concluded_ = true;
+    if (holds_callers_) {
+      for (const auto& [key, host] : hosts_) host->stop();
+      port_closed_.wait_for([this] { return hosts_.empty(); }, loop_.now() + kPatienceWithPorts);
+    }
     ending.set_calls_in_doubt(calls_in_doubt_ > 0);
     ending.set_replaced(told_of_replacement_ || !taken_over_.empty());
   }
@@ -159,31 +166,36 @@ class LinuxGateway final : public Gateway {
   }
 
   Result<void> serve(const std::string& key, GatewayStream& stream) {
-    const std::unique_ptr<UserService> host = WICK_TRY(open(key));
+    const std::shared_ptr<UserService> host = WICK_TRY(open(key));
     RelayedService service(loop_, *host);
     if (services_.size() == kMaxPorts)
       return fail(Code::no_space, fmt::format("a job can serve {} ports", kMaxPorts));
     if (!services_.emplace(key, &service).second)
       return fail(Code::exists, "the job already serves that port");
+    hosts_[key] = host;
+    bool is_answered = false;
     Threads watcher(loop_);
     {
       const Finally forget([&] {
         services_.erase(key);
+        hosts_.erase(key);
         port_closed_.notify_all();
       });
       taken_over_.erase(key);
       WICK_TRY(stream.write("ok"));
       watcher.spawn([&] {
         std::ignore = stream.read_header();
-        host->stop();
+        // Callers that are held go on waiting until the command has ended.
+        if (!holds_callers_) return host->stop();
+        is_answered = true;
+        std::ignore = stream.write("ok");
       });
       const Result<void> served = host->serve(service);
       if (!served && served.error().code == Code::version_conflict) taken_over_.insert(key);
       WICK_TRY(served);
     }
-    // If the port was given up for it, the command might otherwise exit before it has had its signal.
     watcher.join();
-    return stream.write("ok");
+    return is_answered ? Result<void>() : stream.write("ok");
   }
 
   LinuxLoop& loop_;
@@ -192,10 +204,12 @@ class LinuxGateway final : public Gateway {
   Client client_;
   std::vector<Port> callable_;
   Descriptor socket_;
-  std::map<std::string, RelayedService*> services_;  // By key.
-  std::set<std::string> taken_over_;                 // The keys whose ports a newer instance has.
-  size_t calls_in_doubt_ = 0;                        // In progress, or ended with no known outcome.
+  std::map<std::string, RelayedService*> services_;            // By key.
+  std::map<std::string, std::shared_ptr<UserService>> hosts_;  // Theirs, which a waiter may keep.
+  std::set<std::string> taken_over_;                           // The keys whose ports a newer instance has.
+  size_t calls_in_doubt_ = 0;                                  // In progress, or ended with no known outcome.
   bool told_of_replacement_ = false;
+  bool holds_callers_ = false;
   bool concluded_ = false;
   Signal port_closed_{loop_};
   Semaphore connections_{loop_, kMaxConnections};

@@ -15,7 +15,6 @@ class RelayedService final : public Service {
       : Service(host.mint()), loop_(loop), host_(host), freed_(loop) {}
 
   uint16_t number() const override { return 0; }
-  UserService& host() { return host_; }
   // Takes the stream, unless it fails.
   Result<void> add_handler(GatewayStream& stream);
 
