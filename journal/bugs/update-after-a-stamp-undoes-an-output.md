@@ -6,9 +6,17 @@
 
 **Cause.** Only locks in the name space were known to pass a turn.
 
-**Open.** A fix was built and undone. Mounts heard of every intent on an old version, and noted the process groups that read it. Such a group's overwrite of a later version got `EIO`, once.
+**Fix.** Mounts hear of every intent on an old version, and note who gets its bytes: the reader, and those of its ancestors that take its standard output. Their overwrite of a later version gets `EIO`, once.
 
-Counting a read for good refused a later `make`, so it counted only while the reader's script lived. An independent check then showed that a `grep -r` beside a running task failed that
-script's unrelated `cp`. With `{ ...; } > f` the script even ended with status 0, and without its bytes. A search and an update make the same calls, and searches are far more common.
+**Wrong guess.** The first fix counted the reader's whole process group. An independent check showed that a `grep -r` beside a running task then failed that script's unrelated `cp`, and it was undone.
+A search and an update make the same calls, but only an update's bytes come back to the script. A reader that is listing the folder counts as a search even then.
+A test's driver was then refused when it reset a file that an earlier command had printed. So a command whose own output is captured is not.
 
-**Test.** `tests/system/test_output_turns.py` has the expected failures, and guards the search.
+**Option that lost.** The reader could wait for the task, or be given the new version. But viewers would wait for renders, a task that waits for its reader would deadlock, and failed work would be seen.
+
+**Open.** Bytes that travel by a copy or by another machine are not followed, nor is an overwrite that removes the name first. Finding an output missing cannot be told from waiting for it.
+A file that was opened before the task's end fails at its `close`, which shells ignore.
+
+**Cost.** An output's old version is not cached once its task has written it and changed something else. A job with a network waits for one commit when it closes an output.
+
+**Test.** `tests/system/test_output_turns.py`, which also guards the search and has an expected failure for the missing output.

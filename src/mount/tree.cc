@@ -47,6 +47,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
   };
   committer.before_change = [this] { output_intents.catch_up(); };
   committer.await_outputs = std::bind_front(&ComingOutputs::await, &coming_outputs);
+  committer.on_entry = std::bind_front(&OutdatedReads::note_entry, &outdated_reads);
   publisher.describe_output = std::bind_front(&OutputIntents::describe, &output_intents);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };

@@ -12,6 +12,7 @@
 #include "mount/drafts/moved_inputs.h"
 #include "mount/drafts/occupied_directories.h"
 #include "mount/drafts/open_changes.h"
+#include "mount/drafts/outdated_reads.h"
 #include "mount/drafts/output_claims.h"
 #include "mount/drafts/output_intents.h"
 #include "mount/drafts/output_times.h"
@@ -70,6 +71,7 @@ struct Tree {
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};
   CutPipelines cut_pipelines{*this};
+  OutdatedReads outdated_reads{*this};
   Stamps stamps{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};

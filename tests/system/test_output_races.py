@@ -9,9 +9,9 @@ from test_mount_locks import Holder
 class RaceTest(MountTest):
     shape = {"workstations": 2, "processors": 2}
 
-    def start_task(self, script: str, output: str) -> "subprocess.Popen[bytes]":
+    def start_task(self, script: str, output: str, *flags: str) -> "subprocess.Popen[bytes]":
         """Starts a task that runs the script and then waits for `go`. Returns once it waits."""
-        task = self.cluster.start("run", "--cwd", self.name, "--output", output, "--", "sh", "-ec",
+        task = self.cluster.start("run", "--cwd", self.name, "--output", output, *flags, "--", "sh", "-ec",
                                   f"{script}; echo; until [ -e go ]; do sleep 0.05; done",
                                   stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.enterContext(task)

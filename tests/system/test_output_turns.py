@@ -3,31 +3,69 @@
 import subprocess
 
 from cluster import known_bug
-from mounts import shell
+from mounts import Mount, MountTest, shell
 from test_output_races import RaceTest
 
 END = "touch go; until [ -e ended ]; do sleep 0.05; done"
 
 
 class OutputTurns(RaceTest):
-    def update_across_the_end(self, update):
-        """Whether the update fails, and the output's text, if the task ends in the middle of it."""
+    @classmethod
+    def setUpClass(cls):
+        super(MountTest, cls).setUpClass()
+        cls.cluster.configure(jobs_may_use_network=True)
+        cls.mounts = [Mount(cls.cluster, node) for node in ("w0", "w1")]
+        for mount in cls.mounts:
+            cls.addClassCleanup(mount.close)
+
+    def update_across_the_end(self, script, update, *flags, in_job=False):
+        """The updater's status and the output's text, if the task ends in the middle of the update."""
         shell("rm -f ./*; printf old > list", self.a)
-        task = self.start_task("printf new > list; touch stamp", "list")
-        with subprocess.Popen(["sh", "-ec", update], cwd=self.a, stdout=subprocess.DEVNULL) as updater:
+        task = self.start_task(script, "list", *flags)
+        if in_job:
+            updater = self.cluster.start("run", "--cwd", self.name, "--", "sh", "-ec", update,
+                                         stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        else:
+            updater = subprocess.Popen(["sh", "-ec", update], cwd=self.a, stderr=subprocess.DEVNULL)
+        with updater:
             status = task.wait()
             (self.b / "ended").touch()
         self.assertEqual(status, 0)
         return updater.returncode != 0, (self.b / "list").read_text()
 
-    def test_a_script_that_has_searched_the_old_version_may_replace_the_tasks(self):
-        found = self.update_across_the_end(f"grep -r old .; {END}; printf theirs > list")
-        self.assertEqual(found, (False, "theirs"))
-
-    @known_bug("an update from an output's old version cannot be told from a search and an overwrite")
     def test_whoever_has_read_the_old_version_cannot_undo_the_tasks(self):
-        _, text = self.update_across_the_end(f"t=$(cat list); {END}; printf $t- > list")
-        self.assertIn("new", text)
+        for script, text in (("printf new > list", "new"), ("printf + >> list", "old+")):
+            for save in ("printf $t- > list", "printf $t- > t; mv t list"):
+                for in_job in (False, True):
+                    with self.subTest(script=script, save=save, in_job=in_job):
+                        found = self.update_across_the_end(f"{script}; touch stamp",
+                                                           f"t=$(cat list | cat); {END}; {save}",
+                                                           in_job=in_job)
+                        self.assertEqual(found, (True, text))
+
+    def test_however_it_has_got_the_bytes(self):
+        program = "import os, sys; t = open('list').read(); os.system(sys.argv[1]); open('list', 'w')"
+        for update in (f"read t < list || :; {END}; printf $t- > list", f"sort list > t; {END}; mv t list",
+                       f"t=$(cat list); {END}; echo $t | tee list", f'python3 -Ic "{program}" "{END}"'):
+            found = self.update_across_the_end("printf new > list; touch stamp", update)
+            self.assertEqual(found, (True, "new"), update)
+
+    def test_nor_if_the_turn_has_passed_over_the_network(self):
+        found = self.update_across_the_end("printf new > list", f"t=$(cat list); {END}; printf $t- > list",
+                                           "--network")
+        self.assertEqual(found, (True, "new"))
+
+    def test_nor_with_a_file_that_it_opened_before_the_end(self):
+        update = f"t=$(cat list); {{ head -c 1M /dev/zero; {END}; }} | dd of=list"
+        self.assertEqual(self.update_across_the_end("printf new > list; touch stamp", update), (True, "new"))
+
+    def test_anybody_else_may_replace_it(self):
+        for update in (f"t=$(cat list); {END}; cat list", f"cat list; {END}", f"t=$(stat list); {END}",
+                       f"grep -r old .; {END}", f"t=$(grep -r old .); {END}", f"cp list backup; {END}",
+                       f"t=$(cat list); {END}; (: > list) || :"):
+            found = self.update_across_the_end("printf new > list; touch stamp",
+                                               f"exec > /dev/null; {update}; printf theirs > list")
+            self.assertEqual(found, (False, "theirs"), update)
 
     @known_bug("finding an output missing cannot be told from waiting for it")
     def test_whoever_has_found_it_missing_cannot_undo_the_tasks(self):

@@ -46,7 +46,8 @@ Error looked_too_early(const std::string& name) {
 }  // namespace
 
 Result<bool> ComingOutputs::await(const Capability& folder, std::span<const ComingOutput> outputs) {
-  if (tree_.outputs.empty()) return false;
+  const auto has_locks = [](const ComingOutput& output) { return output.locks != std::vector{kNoLock}; };
+  if (tree_.outputs.empty() || std::ranges::none_of(outputs, has_locks)) return false;
   const std::set<uint64_t> held = tree_.brackets.held();
   const Instant deadline = tree_.client.deadline();
   bool has_waited = false;

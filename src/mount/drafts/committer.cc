@@ -142,6 +142,7 @@ Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, con
     const Finally ended([&] { lookups_.erase(lookup); });
     auto found = client_.session.name_cache().lookup(reader, directory, name);
     if (found && !found->coming.empty() && WICK_TRY(await_outputs(directory, found->coming))) continue;
+    if (found && found->value) on_entry(directory, *found->value, !found->coming.empty());
     // The older version would get an inode of its own, whose writers would conflict with this mount's save.
     const bool overtaken = found && (found->value ? found->value->version : 0) < lookup->saved_meanwhile;
     if (!overtaken && !claimed_.includes(directory.object)) return found;

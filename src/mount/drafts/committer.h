@@ -67,6 +67,7 @@ class Committer {
   std::function<void()> before_change = [] {};
   std::function<Result<bool>(const Capability&, std::span<const ComingOutput>)> await_outputs =
       [](const auto&, auto) { return false; };
+  std::function<void(const Capability&, const Entry&, bool is_outdated)> on_entry = [](const auto&...) {};
 
  private:
   struct Lookup {

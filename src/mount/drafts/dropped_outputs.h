@@ -26,6 +26,9 @@ class DroppedOutputs {
   void begin(const CommandLine& command);
   // For an output that may be about to change. With `now`, it counts as changed already.
   void note(const Place& output, bool has_old_version, bool now);
+  bool has_old_version(const PlaceKey& output) const {
+    return outputs_.contains(output) && outputs_.at(output).has_old_version;
+  }
   // Before a change to any other name. Blocks. If it fails, so do the job and all its later changes.
   Result<void> before_other_change();
   // Also covers stamps that came before the output, and versions that others have saved since the mark.

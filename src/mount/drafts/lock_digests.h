@@ -11,6 +11,9 @@
 
 namespace wick::mount {
 
+// Nobody holds this one, since digests are odd. An intent carries it so that readers hear of the intent.
+inline constexpr uint64_t kNoLock = 2;
+
 using LockDigests = std::array<uint64_t, 2>;
 
 inline LockDigests lock_digests(uint64_t kind, const PlaceKey& key, const Place& place) {

@@ -52,7 +52,10 @@ void OutputIntents::before_other_change() {
   bool is_early = tree_.loop.now() >= next_early_;
   for (const auto& [key, place] : std::exchange(written_, {})) {
     const InodeRef draft = tree_.inodes.unpublished(*place.parent, place.name);
-    if (draft && draft->writing->can_follow_others()) continue;
+    // Appends need no place among the writes. One intent tells the old version's readers of them all.
+    if (draft && draft->writing->can_follow_others() &&
+        (outputs_.at(key).wanted > 0 || !tree_.dropped_outputs.has_old_version(key)))
+      continue;
     if (const ClaimedRef folder = tree_.claimed.find_open(directory_of(place))) {
       outputs_.at(key).is_put_off = true;
       tree_.brackets.claim_at_return_of(*folder);
@@ -62,6 +65,12 @@ void OutputIntents::before_other_change() {
     }
   }
   if (is_early) catch_up_soon();
+}
+
+void OutputIntents::before_close(const Inode& file) {
+  if (tree_.behind.enabled() || !file.parent || !tree_.outputs.covers({file.parent, file.entry.name})) return;
+  before_other_change();
+  catch_up();
 }
 
 void OutputIntents::catch_up_soon() {
@@ -144,6 +153,8 @@ Result<void> OutputIntents::ask(Output& output) {
   terms.set_has_looked(output.has_looked);
   terms.mutable_locks()->Assign(output.locks.begin(), output.locks.end());
   if (!output.crowded.empty()) terms.add_locks(kAnyLock);
+  if (terms.locks().empty() && tree_.dropped_outputs.has_old_version(key_of(output.name)))
+    terms.add_locks(kNoLock);
   if (const InodeRef draft = output.locks.empty() ? nullptr : draft_at(output.name)) {
     proto::OutputPreview& preview = *terms.mutable_preview();
     preview.set_is_file(draft->is(EntryKind::file));

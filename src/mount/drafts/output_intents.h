@@ -25,6 +25,8 @@ class OutputIntents {
   void before_other_change();
   // Before such a change is sent. Blocks until the servers have the intents.
   void catch_up();
+  // A job with a network or a segment can tell others of a write without any such change. Blocks.
+  void before_close(const Inode& file);
 
   // For a lock in that folder, under which the output has been changed. `post` tells the servers.
   void add_lock(const Target& output, std::span<const uint64_t> digests, uint64_t folder, bool has_looked);

@@ -301,7 +301,10 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     // The release must be queued by the time that `close` returns.
     if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.
-    if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
+    if (access != Access::read && inode->unpublished()) {
+      std::ignore = before_change(tree, inode);
+      tree.output_intents.before_close(*inode);
+    }
     return outcome_of_save(tree.locks.flush(*inode, owner, [&] {
       if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
       tree.locks.note_close(inode, request.thread());

@@ -380,6 +380,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
   return change_names(tree, request, from, to, [&]() -> Result<void> {
     // Linux sends this for two paths to one directory, or if the name changed between its two lookups.
     if (directory_of(from).same_object(directory_of(to)) && from.name == to.name) return {};
+    if (flags == 0) {
+      WICK_TRY(tree.outdated_reads.check_overwrite(to, request.thread()));
+      tree.outdated_reads.forget(to, request.thread());
+    }
     tree.brackets.before_rename(from, to);
     const bool moves_input = tree.moved_inputs.is_moved_by(from, to);
     if (!moves_input && tree.behind.move(from, to, flags == 0)) {

@@ -162,6 +162,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   tree.drafts.create(*inode);
   tree.walks.made_file(request.thread(), *place.parent);
   tree.moved_inputs.note_made(*inode);
+  tree.outdated_reads.forget(place, request.thread());
   tree.brackets.made(place, (flags & O_EXCL) != 0);
   if (may_read_old_bytes(flags)) tree.output_looks.watch(inode);
   return inode;
@@ -232,6 +233,13 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       return tree.retries.send_to(request, own);
   }
   WICK_TRY(readable);
+  std::optional<uint64_t> replaces_only;
+  if (truncates) {
+    replaces_only =
+        WICK_TRY(tree.outdated_reads.check_overwrite({inode->parent, inode->entry.name}, request.thread()));
+  } else if (needs_bytes) {
+    tree.outdated_reads.note_read(*inode, request.thread());
+  }
   if (needs_bytes) tree.stamps.opened_to_read(*inode);
   const bool is_watched = needs_bytes && tree.output_looks.watch(inode);
   // Linux then drops its pages.
@@ -247,11 +255,14 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) {
     if (inode->unpublished()) inode->writing->replace_any_version();
+    if (replaces_only) inode->writing->replaces_only = replaces_only;
     if (request.see_through()) inode->writing->truncators[handle.fh] = request.thread();
     inode->agreed_size = request.see_through() ? std::optional<uint64_t>(inode->entry.size) : std::nullopt;
     tree.moved_inputs.note_made(*inode);
     tree.behind.expect_close(inode);
   }
+  if (access != Access::read)
+    tree.outdated_reads.forget({inode->parent, inode->entry.name}, request.thread());
   if (access == Access::read) let_follow(tree, request.thread(), *inode);
   if (!request.answer_with(handle)) return undo_open(tree, inode, access);
   if (access == Access::read) inode->readers.insert(handle.fh);
