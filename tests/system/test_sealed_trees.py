@@ -131,6 +131,12 @@ class SealedTrees(MountTest):
         done = self.job("cmp alias/link kit/link; rmdir alias; cd kit; mv ../kit ../moved; cat lib/small")
         self.assertEqual((done.stdout, sorted(os.listdir(self.b))), (b"one\n", ["d", "moved"]))
 
+    def test_a_move_out_of_it_leaves_no_copy(self):
+        before = sorted(os.listdir(self.b))
+        for source in ("kit/lib/small", "kit/lib", "kit/link"):
+            self.job(f"mv {source} taken", status=1)
+        self.assertEqual(sorted(os.listdir(self.b)), before)
+
     def test_a_revocation_reaches_a_running_job_and_a_later_one(self):
         ask = self.start_shell()
         self.assertEqual(ask("cat kit/lib/small kit/lib/other"), "one two")
