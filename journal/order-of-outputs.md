@@ -41,8 +41,8 @@ The first build told of intents only with a listing's first page. On the writer'
 
 Listings waited too at first, so that tasks which count a folder's files under a lock each got a new number. An independent check then found that ordinary renders failed.
 Python lists its script's folder at each import. With the outputs beside the script, six frames under `flock` took 25.7 s instead of 5.6, chunks of three deadlocked until
-half the frames had failed, and even `mkdir -p tmp; python3 render.py; rmdir tmp` failed the next frame. The two kinds of listing make the same calls, so only one can be
-served. Listings now show what has been published, as they did in 0.2.0.
+half the frames had failed, and even `mkdir -p tmp; python3 render.py; rmdir tmp` failed the next frame. The two kinds of listing make the same calls, so neither may
+wait. Listings now have [the coming names and their attributes](bugs/listing-under-a-lock-lacks-outputs.md).
 
 ## Tokens
 
@@ -54,7 +54,7 @@ how the task leaves the name counts as its own lock.
 
 - **A turn that is passed by looks alone,** such as a stamp that the next one polls for. Until the task ends, whoever then reads the old version has done just what a viewer
   does, so the task cannot wait for it. Its later save is just what a deliberate overwrite is. Between tasks, `mkdir mine; ls; [ -s out ] || cp x out; rmdir mine` makes the
-  calls of a frame with a scratch folder. A save before the task's end, and any task's read of the bytes that it rewrites, still fail one of the two.
+  calls of a frame with a scratch folder. A save before the task's end, and any task's read of the bytes that it rewrites, still fail one of the two. So does [a script that has got the old bytes](bugs/update-after-a-stamp-undoes-an-output.md).
 - **A size from `fstat` of a log that is only appended to, under a lock file.** It is right for all saved lines. But the lines of tasks that end sooner go before this task's,
   and which those are is not yet known. Bash and C's streams make the same call before each first write, so failing or waiting would hit every `echo >> log`.
 

@@ -7,11 +7,10 @@ down.
 
 **Cause.** Each service was tested against the same free room.
 
-**Fix.** The room that is meant for one service is not offered to the next.
+**Fix.** The room that is meant for a service is reserved until it starts again.
 
-**Still open.** The scheduler does not know where the room was meant to be, so a small service can take what a large one needed. No fix has been
-tried. The test after the one below is expected to fail for it.
+**Wrong guess.** At first that room was only not offered to the next service. The scheduler did not know of it, so a small service could take what a large one needed.
 
-**Cost.** None.
+**Cost.** The room idles while the old instance stops.
 
-**Test.** `BesideServices.DrainingStopsOnlyAsManyAsFitElsewhere` in tests/run.
+**Test.** `BesideServices.DrainingStopsOnlyAsManyAsFitElsewhere` in tests/run, and the one after it.

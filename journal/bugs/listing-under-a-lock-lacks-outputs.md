@@ -6,14 +6,18 @@
 
 **Cause.** Listings showed only what had been published.
 
-**Open.** Two fixes were built and undone.
+**Fix.** An intent carries its output's attributes. A task that holds one of its locks lists the name, and can `stat` it at once. Only an open waits.
+
+**Cost.** One more call for a listing under a lock, unless the whole folder is cached.
+
+**Wrong guesses.** Two fixes were built and undone.
 
 | Option | What happened |
 | --- | --- |
 | [The listing waits](../order-of-outputs.md) | Python's imports deadlocked |
 | The listing has the coming names, and only a look at one waits | Counts were right. But an independent check had three frames run `ls -l` under the lock. Each waited for the others' outputs, and two failed after 62 s instead of all succeeding in 2 |
 
-A third would give such a name its attributes too, which the servers do not have yet. A size from `fstat` of an appended log under a lock file is no offset either.
+**Open.** Only the mount of a task with declared outputs knows which locks it holds, so other listers still lack the names. A size from `fstat` of an appended log under a lock file is no offset either.
 Failing on that call failed frames that ran bash's `echo >>`.
 
-**Test.** `test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once` in `tests/system/test_output_order.py` is expected to fail. The next one guards `ls -l`.
+**Test.** `test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once` in `tests/system/test_output_order.py`, and the four after it.

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 import wick
 
@@ -157,3 +157,7 @@ class Reports(ClusterTest):
 
     def test_an_input_that_does_not_fit_is_refused(self):
         self.assertIn(b"1 MiB", self.cluster.run("submit", "sh", input=bytes(2 << 20), status=1).stderr)
+
+    @known_bug("a pipe that reaches `wick submit` through a wrapper cannot be told from a loop's list")
+    def test_a_piped_script_passes_through_a_wrapper(self):
+        self.assertEqual(self.outputs_of_jobs("echo echo ran | timeout 99 wick submit sh"), ["ran"])

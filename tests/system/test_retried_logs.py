@@ -1,5 +1,6 @@
 """A declared log lacks the lines of a failed attempt, whose stamps stay."""
 
+from cluster import known_bug
 from mounts import MountTest, shell
 
 FIRST = "echo first >> log"
@@ -53,3 +54,12 @@ class RetriedLogs(MountTest):
     def test_so_does_one_that_trusts_a_stamp_but_writes_the_same_lines(self):
         self.retried(f"{FIRST}; [ -e stamp ] || {{ touch stamp; exit 1; }}; echo second >> log", 0)
         self.assertEqual((self.b / "log").read_text(), "first\nsecond\n")
+
+    @known_bug("a stamp that its tester rewrites or writes in cannot be told from a frame or its folder")
+    def test_a_stamp_that_is_used_again_counts_too(self):
+        statuses = []
+        for step in (f"[ -e new ] || {FIRST}; : > new", f"[ -d new ] || {FIRST}; mkdir -p new; : > new/a"):
+            shell("rm -rf ./*", self.a)
+            script = f"{step}; [ $WICK_ATTEMPT = 2 ] || exit 1; echo second >> log"
+            statuses.append(self.job(script, "--output=log", "--retries=1", status=None).returncode)
+        self.assertEqual(statuses, [125, 125])

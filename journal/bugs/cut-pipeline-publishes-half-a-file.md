@@ -1,0 +1,14 @@
+# A pipeline that a signal had cut published half a file
+
+**Found by** a review of the fixes for signals to jobs.
+
+**Symptom.** After SIGTERM, the last stage of `render | (trap '' TERM; cat > out)` replaced a good `out` with a part.
+
+**Cause.** The first stage's death ended the pipe, and the last one closed its file in the ordinary way during the grace period.
+
+**Fix.** Before such a signal is sent, the mount finds the processes whose input another can still write to. The job's outcome decides about the files that they have open, and about all that they write if they ignore the signal.
+Holding back every file would have lost checkpoints.
+
+**Cost.** The signal waits for one search of the job's descriptors.
+
+**Test.** `test_a_stage_that_outlives_the_signal_publishes_no_half_file` in `tests/system/test_filters.py`.
