@@ -58,6 +58,8 @@ class Foreground {
   bool one_attempt() const { return request_.options.frames.empty() && request_.options.retries == 0; }
   int next_signal(Instant deadline);
   void pass_signals_on();
+  bool has_signal() const;
+  Result<std::string> read_input(JobInput& input, uint64_t offset);
   Result<void> write(Stream stream, std::string_view bytes);
   Result<JobResult> follow(const wick::Command& process, JobInput& input, Instant deadline);
 
@@ -68,11 +70,13 @@ class Foreground {
   int signals_;
   std::optional<Capability> job_;
   int signalled_ = 0;
+  bool has_passed_signal_on_ = false;
   int fatal_signal_ = 0;
   uint64_t input_read_ = 0;  // By the attempt that has read the most.
   std::string out_;
   std::string err_;
   Signal submitted_{loop_};
+  Signal signal_passed_on_{loop_};
   Threads threads_{loop_};
 };
 
@@ -93,12 +97,26 @@ void Foreground::pass_signals_on() {
   const auto running = Jobs(hurried).processes(*job_);
   if (one_attempt() && running && running->size() == 1 &&
       Processes(hurried).signal(running->front(), signalled_)) {
+    has_passed_signal_on_ = true;
+    signal_passed_on_.notify_all();
     const bool typed = signalled_ == SIGINT || signalled_ == SIGQUIT;
     next_signal(typed ? kNever : loop_.now() + request_.process.grace);
     std::ignore = Processes(hurried).signal(running->front(), SIGKILL);
   }
   threads_.spawn([this] { die_of(next_signal(kNever)); });
   std::ignore = Jobs(client_).kill(*job_);
+}
+
+bool Foreground::has_signal() const {
+  pollfd signals{signals_, POLLIN, 0};
+  return signalled_ != 0 || poll(&signals, 1, 0) == 1;
+}
+
+// The same signal may have killed the input's writer, so the input's end must not overtake it.
+Result<std::string> Foreground::read_input(JobInput& input, uint64_t offset) {
+  std::string piece = WICK_TRY(input.at(offset));
+  if (piece.empty() && has_signal()) signal_passed_on_.wait_for([this] { return has_passed_signal_on_; });
+  return piece;
 }
 
 Result<void> Foreground::write(Stream stream, std::string_view bytes) {
@@ -125,7 +143,7 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
     return noted(output.end(attempt));
   };
   InputSource source;
-  if (process.input_open) source = [&](uint64_t offset) { return noted(input.at(offset)); };
+  if (process.input_open) source = [&](uint64_t offset) { return noted(read_input(input, offset)); };
 
   Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source, process.whole_output, ended);
   if (!failed_here) {
@@ -149,6 +167,7 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
 Result<void> Foreground::run() {
   const Instant deadline = wait_deadline(command_);
   JobInput input(loop_, !one_attempt());
+  if (has_signal()) die_of(signalled_ != 0 ? signalled_ : next_signal(kNever));
   wick::Command process = request_.process;
   process.input = input.start();
   process.input_open = !input.ended();

@@ -1,5 +1,6 @@
 """A filter is the process that was given a pipe, whatever it is called and however it was started."""
 
+import signal
 import subprocess
 import unittest
 
@@ -107,6 +108,20 @@ class Filters(MountTest):
             self.assertEqual((self.a / "out").read_text(), "old", stage)
         self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/out"))
         self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
+
+    def test_the_end_of_the_input_does_not_overtake_a_signal(self):
+        for retries in (0, 1) * 8:
+            (self.a / "out").write_text("old")
+            with self.cluster.start("run", "--cwd", self.name, "--output=out", f"--retries={retries}", "--",
+                                    "sh", "-c", "exec 3> out; echo half >&3; echo; exec cat",
+                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                    stderr=subprocess.DEVNULL) as run:
+                run.stdout.readline()
+                run.send_signal(signal.SIGSTOP)
+                run.terminate()
+                run.stdin.close()
+                run.send_signal(signal.SIGCONT)
+            self.assertEqual((run.returncode, (self.b / "out").read_text()), (-signal.SIGTERM, "old"))
 
     def test_nor_does_the_way_in_which_it_got_the_pipe(self):
         subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(),

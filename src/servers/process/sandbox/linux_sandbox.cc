@@ -197,15 +197,15 @@ class LinuxSandbox final : public Sandbox {
 
   void signal(int number) override {
     signalled_ = true;
-    after_warning_mount(number, [=, this] { tell({Note::Kind::signal, number}); });
+    after_warning_mount(number, [=, this](int input) { tell({Note::Kind::signal, number}, input); });
   }
 
   void set_paused(bool paused) override { tell({Note::Kind::signal_all, paused ? SIGSTOP : SIGCONT}); }
 
   void terminate() override {
     signalled_ = terminated_ = true;
-    after_warning_mount(SIGTERM, [this] {
-      std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate});
+    after_warning_mount(SIGTERM, [this](int input) {
+      std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate}, {input});
       tell({Note::Kind::signal_all, SIGCONT});
     });
   }
@@ -228,19 +228,20 @@ class LinuxSandbox final : public Sandbox {
   }
 
  private:
-  void after_warning_mount(int signal, const std::function<void()>& send) {
-    if (pipes_.empty() || !mount_.connection) return send();
-    signallers_.spawn([=, this] {
+  // A copy of the input's pipe goes with the signal, so that the input's end cannot overtake it.
+  void after_warning_mount(int signal, const std::function<void(int input)>& send) {
+    if (pipes_.empty() || !mount_.connection) return send(-1);
+    signallers_.spawn([=, this, input = Descriptor(fcntl(descriptors_[kInput].get(), F_DUPFD_CLOEXEC, 0))] {
       const Semaphore::Held turn = signal_turn_.acquire();
       mount_.before_signal(signal);
-      send();
+      send(input.get());
     });
   }
 
   // Until it is known which sandbox will run the command, the note is kept.
-  void tell(const Note& note) {
+  void tell(const Note& note, int descriptor = -1) {
     if (!edition_) {
-      std::ignore = send_note(socket_.get(), note);
+      std::ignore = send_note(socket_.get(), note, {descriptor});
     } else if (early_notes_.size() < kMostEarlyNotes ||
                (note.kind == Note::Kind::signal_all && note.value == SIGKILL)) {
       early_notes_.push_back(note);
