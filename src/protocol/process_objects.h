@@ -29,6 +29,7 @@ inline constexpr uint32_t kSpawnedSlots = 1024;
 // For each of a process's two streams.
 inline constexpr size_t kInlineLog = 8 << 10;
 inline constexpr size_t kLogLimit = 16 << 20;
-inline constexpr size_t kMaxLogPieces = 32;  // In one call.
+inline constexpr size_t kMostOutputAtOnce = 1 << 20;  // Of each stream, in one reply.
+inline constexpr size_t kMaxLogPieces = 32;           // In one call.
 
 }  // namespace wick

@@ -34,6 +34,19 @@ TEST(Logs, AreExactAtEverySizeUpToTheLimit) {
   });
 }
 
+TEST(Logs, OfAJobThatKeepsPrintingEndAtWhatItHasSoFar) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const Capability job = studio.submit([](Execution& run) {
+      for (int line = 0; line < 2000; ++line, run.process.work_for(5ms)) run.process.print("line\n");
+      return 0;
+    });
+    studio.sleep(1s);
+    studio.cluster.world().network().delay = 10ms;
+    EXPECT_OK(studio.jobs().logs(job, [](const auto&...) { return Result<void>(); }));
+    EXPECT_EQ(studio.running(), 1);
+  });
+}
+
 TEST(Logs, AreVisiblyCutBeyondIt) {
   Studio::test({.processors = 1}, [](Studio& studio) {
     const JobResult result = must(studio.jobs().wait(studio.submit(printing(kLogLimit + 5000))));

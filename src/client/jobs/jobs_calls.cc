@@ -170,7 +170,9 @@ Result<void> read_output(const Client& client, const Capability& process, bool f
     }));
     WICK_TRY(sink(Stream::out, request.out_offset(), output.out()));
     WICK_TRY(sink(Stream::err, request.err_offset(), output.err()));
-    if (output.ended() || (!follow && output.out().empty() && output.err().empty())) return {};
+    // A command that keeps printing never lets a reply be empty.
+    const bool is_all_so_far = std::max(output.out().size(), output.err().size()) < kMostOutputAtOnce;
+    if (output.ended() || (!follow && is_all_so_far)) return {};
     request.set_out_offset(request.out_offset() + output.out().size());
     request.set_err_offset(request.err_offset() + output.err().size());
   }

@@ -15,7 +15,6 @@ namespace {
 
 using proto::Ending;
 
-constexpr size_t kMostOutputAtOnce = 1 << 20;
 constexpr size_t kMostUntakenOutput = 2 * kMostOutputAtOnce;
 // Output passes the gate when somebody asks for it, or when there is this much, so printing causes few pings.
 constexpr size_t kHeldOutputWorthReleasing = 256 << 10;
