@@ -88,6 +88,14 @@ TEST(BesideServices, ThoseThatKeepEndingHoldUpNoOther) {
   });
 }
 
+TEST(BesideServices, NoneMayDeclareAnOutput) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    Command command = studio.command(lasting(1h));
+    command.outputs = {"state"};
+    EXPECT_CODE(studio.jobs().submit(command, {.service = true}), Code::invalid);
+  });
+}
+
 TEST(BesideServices, DrainingStopsOnlyAsManyAsFitElsewhere) {
   Studio::test({.processors = 2}, [](Studio& studio) {
     // Two of these fill a processor.

@@ -9,6 +9,7 @@
 #include "client/jobs/stops.h"
 #include "client/locate/locator.h"
 #include "protocol/process.wick.h"
+#include "protocol/process_objects.h"
 #include "wick/files.h"
 
 namespace wick {

@@ -56,6 +56,8 @@ Result<void> check_limits(const proto::Submission& submission) {
   }
   if (submission.service() && (!submission.frames().empty() || submission.retries() != 0))
     return fail(Code::invalid, "a service has no frames, and needs no retries: it is always started again");
+  if (submission.service() && outputs > 0)
+    return fail(Code::invalid, "a service never succeeds, so its declared outputs would never be saved");
   if (submission.retries() > kMaxRetries) {
     return fail(Code::invalid, fmt::format("a task can be retried at most {} times", kMaxRetries));
   }
