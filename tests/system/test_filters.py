@@ -113,14 +113,14 @@ class Filters(MountTest):
         for retries in (0, 1) * 8:
             (self.a / "out").write_text("old")
             with self.cluster.start("run", "--cwd", self.name, "--output=out", f"--retries={retries}", "--",
-                                    "sh", "-c", "exec 3> out; echo half >&3; echo; exec cat",
-                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                    stderr=subprocess.DEVNULL) as run:
-                run.stdout.readline()
+                                    "sh", "-c", "exec 3> out; echo half >&3; echo >&2; exec cat",
+                                    stdin=subprocess.PIPE, stderr=subprocess.PIPE) as run:
+                run.stderr.readline()
                 run.send_signal(signal.SIGSTOP)
                 run.terminate()
                 run.stdin.close()
                 run.send_signal(signal.SIGCONT)
+                run.stderr.read()
             self.assertEqual((run.returncode, (self.b / "out").read_text()), (-signal.SIGTERM, "old"))
 
     def test_nor_does_the_way_in_which_it_got_the_pipe(self):
