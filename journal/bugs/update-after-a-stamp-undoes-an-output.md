@@ -9,7 +9,7 @@
 **Fix.** Mounts hear of every intent on an old version, and note who gets its bytes: the reader, and those of its ancestors that take its standard output. Their overwrite of a later version gets `EIO`, once.
 
 **Wrong guess.** The first fix counted the reader's whole process group. An independent check showed that a `grep -r` beside a running task then failed that script's unrelated `cp`, and it was undone.
-A search and an update make the same calls, but only an update's bytes come back to the script. A reader that is listing the folder counts as a search even then.
+A search and an update make the same calls, but only an update's bytes come back to the script. A reader that has a folder open counts as a search even then.
 A test's driver was then refused when it reset a file that an earlier command had printed. So a command whose own output is captured is not.
 
 **Option that lost.** The reader could wait for the task, or be given the new version. But viewers would wait for renders, a task that waits for its reader would deadlock, and failed work would be seen.

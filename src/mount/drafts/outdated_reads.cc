@@ -11,6 +11,13 @@ constexpr size_t kMostNames = 4096;
 constexpr size_t kMostReads = 64;
 constexpr Duration kPatienceWithProc = 1s;
 
+bool is_searching(const ProcFolder& proc, pid_t process) {
+  return std::ranges::any_of(
+      proc.list(fmt::format("{}/fdinfo", process)), [&](const std::string& descriptor) {
+        return (field(proc.read(process, "fdinfo/" + descriptor), "flags", 8) & O_DIRECTORY) != 0;
+      });
+}
+
 }  // namespace
 
 OutdatedReads::Name* OutdatedReads::find(const Place& place) {
@@ -36,7 +43,7 @@ void OutdatedReads::find_receivers(Read& read) const {
   const auto found = std::make_shared<Read>(read);
   const auto look = [found, proc = tree_.processes.folder()] {
     const std::string output = proc->file_of(found->reader, STDOUT_FILENO);
-    if (output.empty() || output.starts_with("/dev/")) return;
+    if (output.empty() || output.starts_with("/dev/") || is_searching(*proc, found->reader)) return;
     for (auto& [process, has_got] : found->ancestors) {
       const std::string own = proc->file_of(process, STDOUT_FILENO);
       has_got = own != output;
@@ -66,7 +73,7 @@ void OutdatedReads::note_read(const Inode& file, pid_t thread) {
   tree_.processes.is_or_descends_from(tree_.processes.parent_of(read.reader), [&](pid_t each) {
     return group_of(each) != group || !read.ancestors.emplace(each, false).second;
   });
-  if (!tree_.walks.is_listing(thread, *place.parent)) find_receivers(read);
+  find_receivers(read);
   Name* name = find(place);
   if (name == nullptr) return;
   std::erase_if(name->reads, [&](const Read& each) {
