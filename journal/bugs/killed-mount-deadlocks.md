@@ -15,6 +15,7 @@ hand, but the reader's next request takes the lock again and nobody reads it. Ab
 sent the notices, each would cost a further trip, and killing it would hang in the same way.
 
 **Still open** if both are killed at once, as with their cgroup. The second has a name and a session of its own, so a kill by name or group misses it.
+Another machine's change to a name can no longer bring it about, since [Linux keeps no names](../names-in-linux.md). Linux's own timeout for requests would also end every long wait for a lock.
 
 **Cost.** One idle process for each of a workstation's mounts.
 

@@ -119,6 +119,16 @@ class LockFiles(MountTest):
                  coproc { exec 9>&- 3>> logs/log; rm -r "$1/logs"; echo two >&3; echo; read; }
                  read <&${COPROC[0]}; flock -u 9""", self.a, self.b)
 
+    def test_an_idle_exclusive_creator_and_a_plain_one_lock_the_same_file(self):
+        for mode in "aw":
+            with open(self.a / mode, "x") as creator, open(self.b / mode, mode) as opener:
+                fcntl.flock(opener, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self.assertFalse(is_free(creator))
+                opener.write("kept")
+                opener.close()
+                fcntl.flock(creator, fcntl.LOCK_EX)
+            self.assertEqual((self.a / mode).read_text(), "kept")
+
     def test_a_holders_changes_keep_their_order_through_an_old_and_a_new_descriptor(self):
         shell("""exec >> log; echo one; sync log; flock "$1/log" sh -c 'echo two >> "$0/log"' "$1"
                  (flock 9; : > log; echo three; sync /dev/stdout; flock -u 9) 9>> log""", self.a, self.b)

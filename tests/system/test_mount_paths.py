@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from cluster import Word, eventually, known_bug
+from cluster import Word, children, eventually, known_bug
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
 
@@ -147,8 +147,7 @@ class PathsTest(MountTest):
         self.cluster.run("fault", "heal")
         self.assertEqual(bystander.wait(60), 0)
 
-    @unittest.skipUnless(os.geteuid() == 0, "only root can force an unmount")
-    def test_a_mount_that_is_killed_in_an_outage_ends(self) -> None:
+    def stall_a_mount_in_linux(self) -> "subprocess.Popen[Any]":
         def waits_for_a_page(process: "subprocess.Popen[Any]") -> bool:
             places = [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/wchan")]
             return any("wait_bit" in place for place in places)
@@ -165,8 +164,21 @@ class PathsTest(MountTest):
         eventually(lambda: waits_for_a_page(holder.process))
         holder.begin("fcntl.lockf(f, fcntl.LOCK_UN)")
         eventually(lambda: waits_for_a_page(mount.process))
-        mount.process.kill()
-        eventually(lambda: mount.process.poll() is not None, 3, "the mount's end")
+        return mount.process
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can force an unmount")
+    def test_a_mount_that_is_killed_in_an_outage_ends(self) -> None:
+        mount = self.stall_a_mount_in_linux()
+        mount.kill()
+        eventually(lambda: mount.poll() is not None, 3, "the mount's end")
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can force an unmount")
+    @known_bug("a mount that is killed with its second process while Linux drops pages never ends")
+    def test_even_if_its_second_process_is_killed_too(self) -> None:
+        mount = self.stall_a_mount_in_linux()
+        for process in *children(mount.pid), mount.pid:
+            os.kill(process, signal.SIGKILL)
+        eventually(lambda: mount.poll() is not None, 3, "the mount's end")
 
     def test_killing_one_process_in_an_outage_fails_no_other(self):
         _, folder = self.new_mount("w1", "--timeout", "10m")

@@ -1,10 +1,15 @@
 #include "mount/locks/refresh.h"
 
+#include "client/claims/claimant.h"
 #include "mount/drafts/others_lines.h"
 #include "mount/fuse/open_files.h"
+#include "protocol/claim.wick.h"
 
 namespace wick::mount {
 namespace {
+
+constexpr Duration kPatienceWithCreator = 500ms;
+constexpr Duration kRetryPause = 5ms;
 
 // The caller has the inode's turn.
 void become_version(Tree& tree, Inode& inode, Entry entry) {
@@ -108,6 +113,17 @@ Result<void> notice_displacement(Tree& tree, Inode& inode) {
   return {};
 }
 
+Result<bool> is_still_reserved(const Client& client, const Inode& inode) {
+  if (!inode.parent) return false;
+  proto::ClaimIds request;
+  request.set_claimant(claimant_of(client));
+  request.add_ids(inode.writing->reservation->token());
+  const Port port = inode.parent->entry.capability.port;
+  return WICK_TRY(proto::ClaimsStub(client.session.kernel()).confirm({port}, request, {client.deadline()}))
+      .lost()
+      .empty();
+}
+
 // The caller has the inode's turn.
 Result<void> name_new_file(Tree& tree, Inode& inode) {
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
@@ -120,14 +136,20 @@ Result<void> name_new_file(Tree& tree, Inode& inode) {
   if (writing.hides_entry || writing.unheard || inode.entry.size > 0) return tree.drafts.sync_in_turn(inode);
   std::optional<Entry> theirs;
   // The winner's file may be gone again by the time that it is looked up.
-  for (const Instant deadline = tree.client.deadline(); !theirs;) {
+  for (const Instant began = tree.loop.now();;) {
     if (!inode.parent) return {};
-    if (tree.loop.now() > deadline) return fail(Code::timeout, "other machines kept making and removing it");
     const Result<void> published = tree.publisher.publish_as_new(inode);
-    if (published || published.error().code != Code::exists || writing.reservation) return published;
+    if (published || published.error().code != Code::exists) return published;
+    // An exclusive creator shares its file with plain openers, but never with another of its kind.
+    if (writing.reservation && !WICK_TRY(is_still_reserved(tree.client, inode))) return published;
     theirs = WICK_TRY(tree.committer.current(inode.target()));
     if (theirs && theirs->kind != EntryKind::file) return published;
+    if (theirs) break;
+    // The name is reserved for a creator that may keep its file unsaved for good. A plain save passes that.
+    if (tree.loop.now() > began + kPatienceWithCreator) return tree.drafts.sync_in_turn(inode);
+    tree.loop.sleep_for(kRetryPause);
   }
+  if (writing.reservation) writing.let_go_of_name();
   become_version(tree, inode, *std::move(theirs));
   inode.lost_creation = true;
   return {};
