@@ -16,3 +16,5 @@ Run against 0.3.0 with `WICK_BUILD`, ten of the first twelve seeds failed:
 
 **What failed.** The first deck had two of each step, and no restore was possible until a backup had been dealt. It found the last two bugs, but not the first, in 16 seeds. The
 operator now begins with a backup, and restores and adds groups three times.
+
+With those bugs fixed, it found no other in 15 seeds. A sixteenth lost every copy of the roster, which `wick recover` refuses, so the operator now spares one.

@@ -48,7 +48,7 @@ class CutTest(ClusterTest):
                 ended = self.attempt(command, stdout=full)
             return {0: "all", 123: "some"}.get(ended.returncode, "nothing")
         trace = ["strace", "-fqo", "/dev/null", "-e", f"inject={CUTS[how]}:when={count}+"]
-        if not isinstance(command, str):
+        if command[0] in ("up", "cluster", "join") and "--no-start" not in command:
             trace += ["--detach-on=execve"]  # The nodes that it starts go on.
         ended = self.attempt(command, 0.5 + count / 20 if how in ("mute", "deaf") else 120, trace)
         self.assertIn(ended.returncode, (0, 1, 123, -signal.SIGKILL), ended.stderr)
@@ -56,7 +56,7 @@ class CutTest(ClusterTest):
             return "nothing"
         return "some" if ended.returncode else "all"
 
-    def cut_everywhere(self, prepare, look, is_done=None, cuts=CUTS, at_once=8):
+    def cut_everywhere(self, prepare, look, is_done=None, cuts=CUTS, at_once=8, earliest="nothing"):
         """Each function is given a name that no other trial has. `prepare` gives the command.
 
         By default it is done when `look` sees what it does after a command that was not cut.
@@ -89,4 +89,4 @@ class CutTest(ClusterTest):
                     if "all" in last:
                         break
                     self.assertLess(first, 1000)
-        self.assertIn("nothing", claims, "no cut came early enough")
+        self.assertIn(earliest, claims, "no cut came early enough")

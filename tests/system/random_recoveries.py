@@ -200,6 +200,8 @@ class Operator:
 
         groups = eventually(members, 120)
         lost = groups[int(self.random.random() * len(groups))][:self.random.choice([3, 5, 5])]
+        if set(groups[0]) <= set(lost):
+            lost.pop()  # A recovery needs one copy of the roster.
         self.cluster.run("fault", "kill", *lost)
         self.servers = [server for server in self.servers if server not in lost]
         self.backups.clear()

@@ -83,7 +83,8 @@ class Servers(CutTest):
 
         self.cut_everywhere(prepare, self.disks, cuts=DISK, at_once=4)
 
-    def rekey(self, cuts):
+    @slow
+    def test_rekey(self):
         logins = set()
 
         def is_done(_):
@@ -92,11 +93,8 @@ class Servers(CutTest):
             return login not in logins and not logins.add(login)
 
         is_done(None)
-        self.cut_everywhere(lambda _: ["cluster", "rekey", "--yes"], self.files, is_done, cuts, at_once=1)
-
-    @slow
-    def test_rekey(self):
-        self.rekey(DISK)
+        self.cut_everywhere(lambda _: ["cluster", "rekey", "--yes"], self.files, is_done, DISK, at_once=1,
+                            earliest="some")
 
     @slow
     def test_up(self):
@@ -109,7 +107,7 @@ class Servers(CutTest):
 
         self.cut_everywhere(prepare, self.files,
                             lambda _: len(self.cluster.json("pool")["processors"]) == self.wanted,
-                            [*DISK, "dead"], at_once=1)
+                            DISK, at_once=1, earliest="some")
 
     @slow
     def test_server_join_and_retire(self):

@@ -13,8 +13,10 @@ class RandomRecoveries(ClusterTest):
     shape = None
 
     def test_no_capability_is_reused_and_no_authority_returns(self):
-        first = int(os.environ.get("WICK_SEED", 1))
-        for seed in range(first, first + int(os.environ.get("WICK_SEEDS", 1))):
+        # By default, one cluster has three servers and one has eight.
+        first = int(os.environ.get("WICK_SEED", 8))
+        count = int(os.environ.get("WICK_SEEDS", 1 if "WICK_SEED" in os.environ else 2))
+        for seed in range(first, first + count):
             with self.subTest(seed=seed):
                 cluster = Cluster()
                 try:
