@@ -69,3 +69,26 @@ class LostRunGroup(ClusterTest):
         cluster.run("recover", *(SERVERS - lost), "--yes", "--timeout", 120)
         cluster.run("node", "start", "p0")
         cluster.run("run", "--", "sh", "-c", "echo saved > /wick/file")
+
+
+class ForgottenMover(ClusterTest):
+    shape = {"servers": 8, "processors": 1}
+
+    def test_a_file_comes_back_if_its_mover_has_been_forgotten(self) -> None:
+        cluster = self.cluster
+
+        def start_moving(rest: str) -> str:
+            job = cluster.text("submit", "--output", "out", "--", "sh", "-c", f"mv input out; {rest}")
+            eventually(lambda: "input" not in cluster.text("ls", "/"), 120)
+            return job
+
+        cluster.run("put", "-", "/input", input=b"frame")
+        start_moving("sleep 600")
+        lost = set(cluster.json("status", "--wait")["groups"][1]["members"])
+        cluster.run("fault", "kill", *lost, "p0")
+        cluster.run("recover", *(SERVERS - lost), "--yes", "--timeout", 120)
+        eventually(lambda: "input" in cluster.text("ls", "/"), 60)
+        # A mover that is known outlasts the next search.
+        cluster.run("node", "start", "p0")
+        cluster.run("wait", start_moving("sleep 11"))
+        self.assertNotIn("input", cluster.text("ls", "/"))

@@ -8,6 +8,7 @@
 #include "servers/directory/directory_service.h"
 #include "servers/directory/machine.h"
 #include "servers/directory/mending_service.h"
+#include "servers/directory/moved_files.h"
 #include "servers/directory/peer_service.h"
 #include "servers/directory/records.schema.h"
 #include "servers/directory/search_service.h"
@@ -35,6 +36,7 @@ struct HostedGroup {
     group.while_leading([this] { coordinator.settle_transactions(); });
     group.while_leading([this] { coordinator.release_strays(); });
     group.while_leading([this] { sweep(names); });
+    group.while_leading([this] { fence_forgotten_movers(names); });
     group.while_leading([this] { search.keep_searches(); });
   }
 

@@ -2,9 +2,11 @@
 
 #include <map>
 
+#include "client/names/fences.h"
 #include "client/names/name_calls.h"
 #include "client/names/putting_back.h"
 #include "protocol/outage.h"
+#include "protocol/run.wick.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -17,6 +19,8 @@ constexpr size_t kFilesAtOnce = 16;
 constexpr size_t kPageSize = 256;
 // It outlasts the wait for a claim of the processor that has been lost.
 constexpr Duration kPatience = 4s;
+// A forgotten attempt may run on for a while, and move more files.
+constexpr Duration kSearchInterval = 10s;
 
 std::string history_key(const MovedFile& moved) {
   return key::history(moved.directory(), moved.name(), moved.version());
@@ -96,6 +100,43 @@ Result<bool> plan_return_of_link(NameGroup& names, const proto::NameEdit& edit, 
   return true;
 }
 
+using Moves = std::vector<std::pair<uint64_t, MovedFile>>;
+
+// One page. It moves `from` on, and empties it at the end.
+Result<Moves> next_moves(NameGroup& names, std::string& from, bool fenced) {
+  return names.group().query([&](View& view) -> Result<Moves> {
+    Moves page;
+    view.scan(std::exchange(from, {}), prefix_end(key::kMovedFiles),
+              [&](std::string_view key, std::string_view value) {
+                if (page.size() == kPageSize) from = key;
+                if (from.empty())
+                  page.emplace_back(get_big_endian<uint64_t>(&key[1]), parse_record<MovedFile>(value));
+                return from.empty();
+              });
+    std::erase_if(page, [&](const auto& each) { return is_fenced(view, each.second.fence()) != fenced; });
+    return page;
+  });
+}
+
+Result<void> fence_unknown_movers(NameGroup& names) {
+  const ServerContext& context = names.context();
+  const Capability& pass = names.keys().server_pass();
+  for (std::string from(key::kMovedFiles); !from.empty(); names.loop().yield()) {
+    proto::AttemptFences movers;
+    const Moves page = WICK_TRY(next_moves(names, from, /*fenced=*/false));
+    for (const auto& [id, moved] : page) *movers.add_fences() = moved.fence();
+    if (page.empty()) continue;
+    const Via via = context.to_group(kRunGroup, names.loop().now() + kPatience);
+    const auto unknown = WICK_TRY(proto::RunStub(context.kernel()).find_unknown(pass, movers, via));
+    std::vector<Fence> fences;
+    for (const proto::Fence& each : unknown.fences())
+      fences.push_back({each.processor(), each.slot(), each.epoch() + 1});
+    if (!fences.empty())
+      WICK_TRY(raise_fences(context.session, pass, fences, names.loop().now() + kPatience));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> plan_settling(NameGroup& names, const proto::ChangeRequest& request, Plan& plan) {
@@ -173,18 +214,7 @@ void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step
 Result<void> put_moved_files_back(NameGroup& names) {
   Result<void> outcome;
   for (std::string from(key::kMovedFiles); !from.empty(); names.loop().yield()) {
-    std::vector<std::pair<uint64_t, MovedFile>> due;
-    WICK_TRY(names.group().read([&](View& view) -> Result<void> {
-      view.scan(std::exchange(from, {}), prefix_end(key::kMovedFiles),
-                [&](std::string_view key, std::string_view value) {
-                  if (due.size() == kPageSize) from = key;
-                  if (from.empty())
-                    due.emplace_back(get_big_endian<uint64_t>(&key[1]), parse_record<MovedFile>(value));
-                  return from.empty();
-                });
-      std::erase_if(due, [&](const auto& each) { return !is_fenced(view, each.second.fence()); });
-      return {};
-    }));
+    const Moves due = WICK_TRY(next_moves(names, from, /*fenced=*/true));
     WICK_TRY(parallel_for(names.loop(), due.size(), kFilesAtOnce, [&](size_t index) -> Result<void> {
       Result<void> put = put_back(names, due[index].first, due[index].second);
       if (put || put.error().code != Code::no_space) return put;
@@ -193,6 +223,11 @@ Result<void> put_moved_files_back(NameGroup& names) {
     }));
   }
   return outcome;
+}
+
+void fence_forgotten_movers(NameGroup& names) {
+  for (; names.context().replicas.era_of_last_loss(kRunGroup) != 0; names.loop().sleep_for(kSearchInterval))
+    std::ignore = fence_unknown_movers(names);
 }
 
 }  // namespace wick::directory

@@ -22,5 +22,7 @@ void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step
 
 // Puts back the files that fenced attempts have moved. Blocks. With `no_space`, some must wait for room.
 Result<void> put_moved_files_back(NameGroup& names);
+// A leader's duty. If a recovery has made the run group forget attempts, nobody else would fence them.
+void fence_forgotten_movers(NameGroup& names);
 
 }  // namespace wick::directory

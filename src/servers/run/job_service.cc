@@ -34,7 +34,8 @@ Result<uint64_t> JobService::generation(uint64_t object) {
 
 Result<void> JobService::verify(Call& call) {
   WICK_TRY(check_request_size(call.message.body, kJobRequestLimits));
-  if (call.operation == kRequireVacancyCall) return context_.keys.require_server(call.capability);
+  if (call.operation == kRequireVacancyCall || call.operation == kFindUnknownCall)
+    return context_.keys.require_server(call.capability);
   const ObjectKind kind = kind_of(call.object());
   if (kind != ObjectKind::run_pass && kind != ObjectKind::admin_pass) {
     if (kind == ObjectKind::job) return RunService::verify(call);
@@ -202,6 +203,15 @@ Result<proto::Nothing> JobService::require_vacancy(Call& /*call*/, const proto::
   const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
   WICK_TRY(farm->membership.require_vacancy(newcomer));
   return once_committed(*farm, proto::Nothing{});
+}
+
+Result<proto::AttemptFences> JobService::find_unknown(Call& /*call*/, const proto::AttemptFences& attempts) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+  proto::AttemptFences unknown;
+  for (const proto::Fence& fence : attempts.fences()) {
+    if (!farm->attempts.find(fence.epoch()) && !farm->spawned.covers(fence)) *unknown.add_fences() = fence;
+  }
+  return once_committed(*farm, std::move(unknown));
 }
 
 Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& request) {

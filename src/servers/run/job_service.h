@@ -41,6 +41,7 @@ class JobService : public proto::RunService {
   Result<proto::Nothing> set_wrangler(Call& call, const proto::Wrangling& wrangling) override;
   Result<proto::Nothing> end_removed(Call& call, const proto::Nothing& nothing) override;
   Result<proto::Nothing> require_vacancy(Call& call, const proto::Newcomer& newcomer) override;
+  Result<proto::AttemptFences> find_unknown(Call& call, const proto::AttemptFences& attempts) override;
   Result<proto::JobNews> wait(Call& call, const proto::WaitRequest& request) override;
   Result<proto::TaskPage> list_tasks(Call& call, const proto::TaskRange& range) override;
   Result<proto::TaskPage> list_running(Call& call, const proto::Nothing& nothing) override;

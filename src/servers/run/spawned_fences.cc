@@ -53,6 +53,11 @@ void SpawnedFences::lose_all(Processor& processor) {
   one_lost_.notify_one();
 }
 
+bool SpawnedFences::covers(const proto::Fence& fence) const {
+  return pool_.all().contains(fence.processor()) && fence.slot() >= kFirstSpawnedSlot &&
+         fence.slot() < kFirstSpawnedSlot + pool_.at(fence.processor()).record.spawned_slots();
+}
+
 Result<void> SpawnedFences::fence_lost() {
   std::vector<Fence> fences;
   for (const uint64_t id : lost_) {

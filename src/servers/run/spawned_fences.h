@@ -21,6 +21,8 @@ class SpawnedFences {
   // Blocks.
   Result<void> fence(const Processor& processor, const proto::Fence& fence);
   void lose_all(Processor& processor);
+  // Whether that would reach this fence.
+  bool covers(const proto::Fence& fence) const;
 
  private:
   Result<void> fence_lost();
