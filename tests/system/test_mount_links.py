@@ -82,6 +82,12 @@ class Links(MountTest):
         shell(script, self.a)
         self.job(script)
 
+    def test_a_program_that_lists_under_a_lock_file_may_remove_that(self):
+        program = Holder(self, self.a)
+        for take, end in ("os.mkdir", "os.rmdir"), ("os.mknod", "os.remove"):
+            self.assertEqual(program(f"lock = 'shot/assets/lock'; {take}(lock); os.listdir('shot/assets'); "
+                                     f"{end}(lock)"), "ok")
+
     def test_so_may_a_program_that_has_shown_a_listing_to_its_user(self):
         browser = Holder(self, self.a)
 

@@ -12,6 +12,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostApproaches = 4096;
+constexpr size_t kMostMade = 16384;
 constexpr size_t kMostWalks = 1024;
 constexpr size_t kLatestOpens = 1024;
 constexpr Duration kLookPeriod = 1s;
@@ -52,7 +53,7 @@ void LinkWalks::described(pid_t thread, const Inode& inode) {
   const std::optional<SystemCall> call = call_of(tree_.processes, thread, tree_.client.deadline());
   if (call && !call->is_lstat()) return;
   if (call) approaches_[thread] = {inode.id, true};
-  if (works_in(thread, inode) == false) walk_at(thread, inode);
+  if (works_in(thread, inode) == false) walk_at(thread, inode).shuns_links = call.has_value();
 }
 
 void LinkWalks::opened(uint64_t handle, pid_t thread, const InodeRef& directory, int flags) {
@@ -84,14 +85,27 @@ void LinkWalks::listed(uint64_t handle, pid_t thread) {
   }
 }
 
-void LinkWalks::made_file(pid_t thread, const Inode& directory) {
-  for (const Key& key : binding(thread, directory)) walks_.erase(key);
+void LinkWalks::made(pid_t thread, const Place& place) {
+  const Inode* above = place.parent.get();
+  for (size_t depth = 0; depth < kDeepestHinted && above->parent && !is_link(*above); ++depth) above = above->parent.get();
+  if (!is_link(*above)) return;
+  if (made_.size() >= kMostMade) made_.clear();
+  made_.emplace(tree_.processes.process_of(thread), place.parent->id, place.name);
 }
 
-bool LinkWalks::refuses_removal(pid_t thread, const Inode& directory) {
+void LinkWalks::made_file(pid_t thread, const Place& place) {
+  made(thread, place);
+  for (const Key& key : binding(thread, *place.parent)) walks_.erase(key);
+}
+
+bool LinkWalks::refuses_removal(pid_t thread, const Place& place) {
+  const Inode& directory = *place.parent;
   return std::ranges::any_of(binding(thread, directory), [&](const Key& key) {
     Walk& walk = *walks_.at(key);
     if (walk.listed < (key.first == directory.id ? Reach::link : Reach::below)) return false;
+    // A program that has only listed, as one does under a lock file, must be able to remove what it has made.
+    const bool has_only_listed = walks_.at(key).use_count() == 1 && !walk.shuns_links && !walk.was_refused;
+    if (has_only_listed && made_.contains({tree_.processes.process_of(thread), directory.id, place.name})) return false;
     walk.rested = {};
     return walk.was_refused = true;
   });

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,9 +29,10 @@ class LinkWalks {
   void opened(uint64_t handle, pid_t thread, const InodeRef& directory, int flags);
   void listed(uint64_t handle, pid_t thread);
   void closed(uint64_t handle) { opens_.erase(handle); }
-  void made_file(pid_t thread, const Inode& directory);
+  void made(pid_t thread, const Place& place);
+  void made_file(pid_t thread, const Place& place);
 
-  bool refuses_removal(pid_t thread, const Inode& directory);
+  bool refuses_removal(pid_t thread, const Place& place);
 
  private:
   enum class Reach : uint8_t { nothing, link, below };
@@ -41,6 +43,7 @@ class LinkWalks {
     // It has said that it follows no links, as `find` does. What it hands to others was not meant either.
     bool binds_others = false;
     std::string pipe = {};  // Its standard output, if it binds others and that is one.
+    bool shuns_links = false;
     bool was_refused = false;
     Duration rested{};
   };
@@ -72,6 +75,8 @@ class LinkWalks {
   std::map<pid_t, Approach> approaches_;
   std::map<uint64_t, Open> opens_;
   std::map<Key, WalkRef> walks_;
+  // The names that processes have lately made behind links, with their directories' ids.
+  std::set<std::tuple<pid_t, uint64_t, std::string>> made_;
   Threads threads_;
 };
 

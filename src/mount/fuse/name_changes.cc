@@ -40,6 +40,7 @@ Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make m
   return change_names(tree, request, place, place, [&]() -> Result<void> {
     const InodeRef inode = WICK_TRY(make());
     tree.brackets.made(place, true);
+    tree.walks.made(request.thread(), place);
     tree.replies.answer(request, inode);
     return {};
   });
@@ -359,7 +360,7 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
 }
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
-  if (tree.walks.refuses_removal(request.thread(), *place.parent)) return request.refuse(EPERM);
+  if (tree.walks.refuses_removal(request.thread(), place)) return request.refuse(EPERM);
   HardLinks links(tree);
   return change_names(tree, request, place, place, [&]() -> Result<void> {
     tree.brackets.before_removal(place);
