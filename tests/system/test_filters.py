@@ -4,6 +4,7 @@ import signal
 import subprocess
 import unittest
 
+from cluster import known_bug
 from mounts import MountTest
 
 LATE = "read line; sleep 1; echo $line"
@@ -66,6 +67,15 @@ class Filters(MountTest):
                                           "with open(*sys.argv[1:]): time.sleep(1); print(lines, end='')")
         files = "log a", "filter.py r", "/etc/passwd r", "/dev/shm/scratch w+", "/dev/null r"
         self.expect(b"whole\n", *(f"exec > >(exec python3 filter.py {file}); echo whole" for file in files))
+
+    def test_a_loop_that_opens_its_file_for_each_line_is_waited_for(self):
+        self.job("exec > /dev/null 2>&1; seq 3 > >(while read x; do sleep .5; echo $x >> log; done)")
+        self.assertEqual((self.a / "log").read_text(), "1\n2\n3\n")
+
+    @known_bug("a program that has read all its input and has no file open cannot be told from a server")
+    def test_so_is_a_program_that_does(self):
+        self.job("exec > /dev/null 2>&1; echo 1 > >(exec sh -c 'read x; sleep 2; echo $x >> log')")
+        self.assertTrue((self.a / "log").exists())
 
     def test_a_helper_that_turns_to_dev_null_is_not_waited_for(self):
         self.expect(b"", "echo word | (read word; exec sleep 99 < /dev/null) & sleep 1")

@@ -3,7 +3,8 @@
 //
 // A filter's parent has gone, and so has whoever was feeding it. So its input has ended or been closed, or is
 // kept open only by processes that were started after it. And it still has something to lose: unread input,
-// the job's output, or a file of the name space. Its children and its readers go with it.
+// the job's output, or a file of the name space, which a subshell may yet open. Its children and its readers
+// go with it.
 //
 // Background processes inherit such inputs too. So one with nothing left to read is no filter if the records
 // prove that it was never given a pipe, and has taken nothing from one. Where they show nothing, it is one.
