@@ -148,7 +148,7 @@ class OpenFilesCases(MountTest):
             self.check(log="head later")
 
     def test_nor_does_renaming_a_file_that_is_not_known_to_be_a_log(self):
-        for before in ("printf old > log", "printf old >> log", "true"):
+        for before in ("printf old > log", "printf old >> log"):
             for move in ("os.rename('new', 'log')", "os.close(os.dup(f.fileno())); os.system('mv new log')"):
                 shell(f"rm -f log; {before}", self.b)
                 self.do(f"|f = open('new', 'wb', 0); f.write(b'head '); {move}")
@@ -157,6 +157,7 @@ class OpenFilesCases(MountTest):
                 self.check(log="head later ")
 
     def test_such_a_file_goes_on_as_a_shared_log(self):
+        shell("printf old > log", self.b)
         self.do("|f = open('new', 'wb', 0); f.write(b'head '); os.rename('new', 'log')")
         shell("printf 'one ' >> log", self.b)
         self.do("|os.fsync(f)")
@@ -170,6 +171,16 @@ class OpenFilesCases(MountTest):
                 "|f = open('new', 'wb', 0); f.write(b'new'); os.rename('new', 'log')",
                 "old.write(b'er'); old.close()", "|f.close()")
         self.check(log="new")
+
+    def test_it_neither_erases_nor_joins_a_log_that_has_begun_since(self):
+        for name, begin in (("1", "printf theirs >> 1"), ("2", "env printf theirs > 2 2>&1"),
+                            ("3", "printf theirs >> t; mv t 3")):
+            shell("printf old > 3", self.b)
+            self.do(f"|f = open('new', 'wb', 0); f.write(b'ours'); os.rename('new', '{name}')")
+            shell(begin, self.b)
+            self.check_refused("|f.close()")
+            self.assertEqual((self.b / name).read_text(), "theirs")
+            self.check_kept(name, "ours")
 
     def test_but_it_replaces_a_version_that_is_no_log(self):
         for end in ("f.close()", "os.fsync(f); f.close()"):
