@@ -235,8 +235,9 @@ class Operator:
 
         eventually(is_clean, 120, "a clean fsck")
         output = self.name("output")
-        self.cluster.run("run", "--retries", 3, "--", "sh", "-c", f"echo saved >/wick/{output}")
-        assert self.cluster.text("cat", f"/{output}") == "saved"
+        script = f"for top in {output}-a {output}-b; do mkdir -p $top/c/d; echo saved >$top/c/d/f; done"
+        self.cluster.run("run", "--retries", 3, "--", "sh", "-ec", script)
+        assert self.cluster.text("cat", f"/{output}-b/c/d/f") == "saved"
         self.run("kill", self.cluster.text("submit", "--", "sleep", 600))
         for user in self.cluster.json("user", "list")[-1:]:
             if not user["admin"]:

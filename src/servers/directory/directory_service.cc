@@ -53,6 +53,12 @@ void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_
     spares.Add(keys.make(object, generation, rights).wire());
 }
 
+// It asks the directory's group only if that has skipped numbers.
+Result<uint64_t> generation_of(NameGroup& names, const Capability& directory, uint64_t claimant) {
+  if (names.keys().mint().verify(directory, 0)) return 0;
+  return WICK_TRY(names.inspect(directory, 0, {}, claimant)).generation();
+}
+
 bool is_worth_granting(NameGroup& names, uint64_t directory, uint64_t entries,
                        const proto::ClaimDirectoryRequest& request) {
   const auto is_in_the_way = [&](const stored::Claim* claim) {
@@ -285,12 +291,11 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
 
 Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeRequest& request) {
   proto::Changed changed = WICK_TRY(plan_and_commit<proto::Changed>(call, request, &Planner::change));
-  const stored::Claim* claim =
-      request.edits().empty() ? nullptr : names_.claims().find(request.edits(0).claim().id());
-  const uint64_t spare_generation = claim == nullptr ? 0 : claim->spare_generation();
-  if (claim != nullptr && claim->is_guess() && claim->object() == call.object()) {
-    add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
-               claim->spares(), spare_generation, call.capability.rights, *changed.mutable_spares());
+  if (const stored::Claim* guess =
+          request.edits().empty() ? nullptr : names_.claims().find(request.edits(0).claim().id());
+      guess != nullptr && guess->is_guess() && guess->object() == call.object()) {
+    add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, guess->first_spare()),
+               guess->spares(), guess->spare_generation(), call.capability.rights, *changed.mutable_spares());
   }
   if (request.origin().has_fence())
     names_.fresh_outputs().note(call.object(), request, call.message.bulk, request.origin().claimant());
@@ -299,10 +304,12 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
       names_.catalogue().announce(*file, changed.entries(0).content());
   }
   if (changed.entries_size() == 1 && request.edits(0).has_mkdir() && request.edits(0).has_claim()) {
-    // A new directory's spare numbers follow its own.
-    const uint64_t made = WICK_TRY(Capability::from_wire(changed.entries(0).capability())).object;
-    add_spares(names_.keys(), made + 1, std::min(request.edits(0).claim().spares(), kMostSpares),
-               spare_generation, call.capability.rights, *changed.mutable_spares());
+    // A new directory's spare numbers follow its own, and have its generation. The caller can do without
+    // them.
+    const Capability made = WICK_TRY(Capability::from_wire(changed.entries(0).capability()));
+    if (const auto generation = generation_of(names_, made, request.origin().claimant()))
+      add_spares(names_.keys(), made.object + 1, std::min(request.edits(0).claim().spares(), kMostSpares),
+                 *generation, call.capability.rights, *changed.mutable_spares());
   }
   if (!request.edits().empty()) add_afterwards(names_, call, request.origin(), request.edits(0), changed);
   return changed;
