@@ -9,10 +9,13 @@
 | Show links as symlinks | Exact, but `tar`, `cp -r` and `find` would skip their data in silence |
 | Hold removals back until the walk ends | A call that has returned would not be durable |
 | Refuse only programs that descend, or that shun symlinks | A hand-written remover loses the top folder's files before it is recognised |
-| **Refuse whoever has listed the link from outside** (chosen) | A remover must list the link before its first removal, so it never gets one |
+| **Refuse whoever has listed the link from outside** (chosen, and then narrowed) | A remover must list the link before its first removal, so it never gets one |
 
 **A wrong guess** was that prevention is impossible. That rested on `find LINK -name X -delete` having to work, whose calls are a remover's. It now fails
-with `EPERM`, and works from inside. That is the cost, and a `glob` of the link's top folder from outside pays it too.
+with `EPERM`, and works from inside. That is the cost.
+
+**A second wrong guess** was that any listing could count. SQLite then could not remove its journal, `make` its failed target, or a Python script any file beside it. So a closed
+listing of the top folder alone is harmless unless the program shuns symlinks, and a program may remove what is new. And a script that scanned a tree and then waited was taken for a browser.
 
 **The edges.**
 
@@ -21,4 +24,5 @@ with `EPERM`, and works from inside. That is the cost, and a `glob` of the link'
 - `find` opens with `O_NOFOLLOW`, and so has said that it means no link's contents. That binds its children and the reader of its output. A shell's `LINK/*` does not.
 - A program that makes a file there is no remover, as `gzip -r` shows. Nor is one that sleeps by itself after a listing. One that is stopped, starved or waiting for the servers stays bound.
 
-**What remains.** A list of names that reaches `rm` in any other way, as in `rm $(find LINK -type f)`, is the same as names that were typed.
+**What remains.** A list of names that reaches `rm` in any other way, as in `rm $(find LINK -type f)`, is the same as names that were typed. A hand-written remover that is given
+the link itself, and would follow a symlink too, takes the top folder's files until it descends. Renames are not refused.

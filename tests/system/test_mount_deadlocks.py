@@ -66,3 +66,12 @@ class Deadlocks(MountTest):
         self.job("for _ in {1..20}; do flock . bash -c 'echo $(($(< count) + 1)) > count'; done",
                  "--frames", "1-4")
         self.assertEqual((self.b / "count").read_text(), "80\n")
+
+    def test_a_jobs_root_is_locked_as_the_folder_that_it_is(self):
+        shell("mkdir held other", self.a)
+        holder = HolderInAJob(self)
+        for folder in "held", "/wick":
+            self.assertEqual(holder(f"fcntl.flock(os.open('{folder}', os.O_RDONLY), fcntl.LOCK_EX)"), "ok")
+        for root, status in ("held", 1), ("other", 0):
+            self.cluster.run("run", "--root", f"{self.name}/{root}", "--", "flock", "-n", ".", "true",
+                             status=status)

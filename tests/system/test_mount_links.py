@@ -17,11 +17,11 @@ REMOVERS = ["cp /bin/rm /dev/shm/$$; trap 'rm /dev/shm/$$' EXIT; ! /dev/shm/$$ -
             "find shot -depth -exec rm -d {} ';'", "! find shot/assets -type f -exec rm {} +",
             "! find shot/assets -type f | xargs rm", "git init -q shot; ! git -C shot clean -fdxq",
             "perl -MFile::Path -e 'rmtree \"shot/assets\"'",
-            # These two stop at their first error, or die after their first removal.
+            # These two stop at their first error, and the second waits after its scan.
             "! python3 -c 'import os; [os.remove(d + os.sep + f) for d, _, files in "
             "os.walk(\"shot/assets\", False) for f in files]'",
-            "! python3 -c 'import os; os.remove(next(e for e in list(os.scandir(\"shot/assets\")) "
-            "if e.is_file())); os._exit(1)'"]
+            "! python3 -c 'import pathlib, time; found = list(pathlib.Path(\"shot\").rglob(\"a\")); "
+            "time.sleep(4); found[0].unlink()'"]
 
 
 class Links(MountTest):
@@ -88,11 +88,19 @@ class Links(MountTest):
             self.assertEqual(program(f"lock = 'shot/assets/lock'; {take}(lock); os.listdir('shot/assets'); "
                                      f"{end}(lock)"), "ok")
 
+    def test_make_may_remove_a_failed_target_and_a_script_there_a_name_that_it_is_given(self):
+        (self.a / "shot/Makefile").write_text(".DELETE_ON_ERROR:\n%.exr: %\n\techo half > $@; false\n")
+        (self.a / "assets/tool.py").write_text("import colorsys, os, sys; os.remove(sys.argv[1])")
+        script = """cd shot; make -k assets/{,1/}a.exr || :; touch assets/old
+                    python3 assets/tool.py assets/old; test -z "$(find assets -name '*.exr')" """
+        shell(script, self.a)
+        self.job(script)
+
     def test_so_may_a_program_that_has_shown_a_listing_to_its_user(self):
         browser = Holder(self, self.a)
 
         def removes_after_a_rest():
-            browser("os.listdir('shot/assets')")
+            browser("os.listdir('shot'); os.listdir('shot/assets')")
             time.sleep(4)
             return browser("os.remove('shot/assets/a')") == "ok"
 

@@ -18,6 +18,11 @@ bool SystemCall::is_lstat() const {
          (arguments[number == SYS_statx ? 2 : 3] & AT_SYMLINK_NOFOLLOW) != 0;
 }
 
+bool SystemCall::is_stat() const {
+  return (number == SYS_newfstatat || number == SYS_statx) &&
+         (arguments[number == SYS_statx ? 2 : 3] & (AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)) == 0;
+}
+
 std::optional<SystemCall> call_of(const Processes& processes, pid_t thread, Instant deadline) {
   LinuxLoop& loop = processes.loop();
   // The thread may have sent its request and not yet gone to sleep.

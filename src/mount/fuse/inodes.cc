@@ -205,7 +205,7 @@ InodeRef Inodes::find_or_add(const InodeRef& parent, const Entry& entry) {
 InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
   InodeRef inode(new Inode, [this](Inode* unused) { destroy(unused); });
   inode->id = next_id_++;
-  inode->serial = parent ? serial_of(*parent, entry) : FUSE_ROOT_ID;
+  inode->serial = parent ? serial_of(*parent, entry) : entry.capability.object & INT64_MAX;
   inode->number = parent ? number_of(*parent, entry) : FUSE_ROOT_ID;
   inode->entry = entry;
   inode->agreed_size = entry.size;

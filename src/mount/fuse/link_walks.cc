@@ -12,13 +12,13 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostApproaches = 4096;
-constexpr size_t kMostMade = 16384;
+constexpr size_t kMostNoted = 16384;
 constexpr size_t kMostWalks = 1024;
 constexpr size_t kLatestOpens = 1024;
 constexpr Duration kLookPeriod = 1s;
 // A remover goes on at once, and a program that shows a listing waits for its user.
 constexpr Duration kRest = 2s;
-// A remover may wait for the reader of its complaints, and the reader of a pipe may be slow.
+// A remover may wait for its user once it has scanned a tree, or for the reader of its output.
 constexpr Duration kLongRest = 10min;
 
 bool is_link(const Inode& inode) { return inode.parent && is_link_to_directory(inode.entry); }
@@ -51,9 +51,13 @@ void LinkWalks::looked_up(pid_t thread, const Inode& parent, const Inode* found)
 void LinkWalks::described(pid_t thread, const Inode& inode) {
   if (!is_link(inode) || !approaches_.contains(thread)) return;
   const std::optional<SystemCall> call = call_of(tree_.processes, thread, tree_.client.deadline());
-  if (call && !call->is_lstat()) return;
+  if (call && !call->is_lstat()) {
+    approaches_[thread].follows_links = call->is_stat();
+    return;
+  }
   if (call) approaches_[thread] = {inode.id, true};
-  if (works_in(thread, inode) == false) walk_at(thread, inode).shuns_links = call.has_value();
+  if (works_in(thread, inode) != false) return;
+  if (Walk& walk = walk_at(thread, inode); walk.listed == Reach::nothing) walk.shuns_links = call.has_value();
 }
 
 void LinkWalks::opened(uint64_t handle, pid_t thread, const InodeRef& directory, int flags) {
@@ -69,9 +73,14 @@ void LinkWalks::listed(uint64_t handle, pid_t thread) {
   if (!std::exchange(open.listed, true) && is_link(directory) && begins_walk(thread, open)) {
     Walk& walk = walk_at(thread, directory);
     walk.binds_others = open.no_follow;
+    const Approach approach = open.approach.value_or(Approach());
+    walk.shuns_links |= open.no_follow || approach.shuns_links ||
+                        (!approach.follows_links && listed_.contains({thread, directory.parent->id}));
     const std::string output = tree_.processes.folder()->link_text(thread, "fd/1");
     if (walk.binds_others && output.starts_with("pipe:")) walk.pipe = output;
   }
+  if (listed_.size() >= kMostNoted) listed_.clear();
+  listed_.emplace(thread, directory.id);
   open.walks.clear();
   for (const Key& key : binding(thread, directory)) {
     Walk& walk = *open.walks.emplace_back(walks_.at(key));
@@ -87,9 +96,10 @@ void LinkWalks::listed(uint64_t handle, pid_t thread) {
 
 void LinkWalks::made(pid_t thread, const Place& place) {
   const Inode* above = place.parent.get();
-  for (size_t depth = 0; depth < kDeepestHinted && above->parent && !is_link(*above); ++depth) above = above->parent.get();
+  for (size_t depth = 0; depth < kDeepestHinted && above->parent && !is_link(*above); ++depth)
+    above = above->parent.get();
   if (!is_link(*above)) return;
-  if (made_.size() >= kMostMade) made_.clear();
+  if (made_.size() >= kMostNoted) made_.clear();
   made_.emplace(tree_.processes.process_of(thread), place.parent->id, place.name);
 }
 
@@ -103,12 +113,21 @@ bool LinkWalks::refuses_removal(pid_t thread, const Place& place) {
   return std::ranges::any_of(binding(thread, directory), [&](const Key& key) {
     Walk& walk = *walks_.at(key);
     if (walk.listed < (key.first == directory.id ? Reach::link : Reach::below)) return false;
-    // A program that has only listed, as one does under a lock file, must be able to remove what it has made.
-    const bool has_only_listed = walks_.at(key).use_count() == 1 && !walk.shuns_links && !walk.was_refused;
-    if (has_only_listed && made_.contains({tree_.processes.process_of(thread), directory.id, place.name})) return false;
+    const bool has_only_listed = walks_.at(key).use_count() == 1 && !walk.was_refused && !walk.binds_others;
+    const bool has_only_glanced = walk.listed == Reach::link && !walk.shuns_links;
+    if (has_only_listed && (has_only_glanced || is_own(thread, walk, place))) return false;
     walk.rested = {};
     return walk.was_refused = true;
   });
+}
+
+// Such as its lock file, or a target that a command of `make` has spoiled.
+bool LinkWalks::is_own(pid_t thread, const Walk& walk, const Place& place) const {
+  const auto is_new = [&](const InodeRef& each) {
+    return each->was_opened && each->entry.changed >= walk.began;
+  };
+  return made_.contains({tree_.processes.process_of(thread), place.parent->id, place.name}) ||
+         std::ranges::any_of(tree_.inodes.at_name(*place.parent, place.name), is_new);
 }
 
 std::optional<bool> LinkWalks::works_in(pid_t thread, const Inode& link) const {
@@ -143,6 +162,7 @@ LinkWalks::Walk& LinkWalks::walk_at(pid_t thread, const Inode& link) {
   const uint64_t program = program_of(tree_.processes, thread);
   if (!walk || walk->program != program) walk = std::make_shared<Walk>(program);
   walk->rested = {};
+  if (walk->began == 0) walk->began = tree_.committer.wall_time();
   if (threads_.size() == 0) threads_.spawn([this] { end_rested_walks(); });
   return *walk;
 }
@@ -185,7 +205,10 @@ void LinkWalks::end_rested_walks() {
       if (has_ended && walk.pipe.empty()) return true;
       walk.rested = has_ended || is_at_rest(tree_.processes, process) ? walk.rested + kLookPeriod : 0s;
       // All processes outside the mount's pid namespace show as 0.
-      return walk.rested > (process != 0 && (walk.was_refused || walk.binds_others) ? kLongRest : kRest);
+      return walk.rested >
+             (process != 0 && (walk.was_refused || walk.binds_others || walk.listed == Reach::below)
+                  ? kLongRest
+                  : kRest);
     });
   }
 }

@@ -1,9 +1,9 @@
 // Keeps a program that takes a link for a tree from emptying the directory behind it.
 //
 // Linux shows a link as a plain directory, and no single removal tells what its program is after. But a
-// remover of trees must list the link to learn the names. So a process that lists a link without working in
-// it is on a *walk*, and may remove nothing there. The walk ends when it makes a file there, or comes to
-// rest.
+// remover of trees must list the link. So a process that lists a link without working in it is on a *walk*.
+// It may remove nothing of others' there if it keeps the listing open, descends, or would not have entered a
+// symlink. The walk ends when it makes a file there, or comes to rest.
 #pragma once
 
 #include <map>
@@ -42,8 +42,9 @@ class LinkWalks {
     Reach listed = Reach::nothing;
     // It has said that it follows no links, as `find` does. What it hands to others was not meant either.
     bool binds_others = false;
-    std::string pipe = {};  // Its standard output, if it binds others and that is one.
-    bool shuns_links = false;
+    std::string pipe = {};     // Its standard output, if it binds others and that is one.
+    bool shuns_links = false;  // It would not have entered a symlink.
+    int64_t began = 0;
     bool was_refused = false;
     Duration rested{};
   };
@@ -52,7 +53,8 @@ class LinkWalks {
   // A thread has come to a link by its name, and gone no further yet.
   struct Approach {
     uint64_t link = 0;
-    bool shuns_links = false;  // It has used `lstat`.
+    bool shuns_links = false;    // It has used `lstat`.
+    bool follows_links = false;  // It has used `stat`.
   };
   struct Open {
     pid_t thread = 0;
@@ -66,6 +68,7 @@ class LinkWalks {
   // Nothing if Linux does not show the thread's working directory.
   std::optional<bool> works_in(pid_t thread, const Inode& link) const;
   bool begins_walk(pid_t thread, const Open& open) const;
+  bool is_own(pid_t thread, const Walk& walk, const Place& place) const;
   Walk& walk_at(pid_t thread, const Inode& link);
   // The walks at or above the directory that bind the thread.
   std::vector<Key> binding(pid_t thread, const Inode& directory) const;
@@ -77,6 +80,7 @@ class LinkWalks {
   std::map<Key, WalkRef> walks_;
   // The names that processes have lately made behind links, with their directories' ids.
   std::set<std::tuple<pid_t, uint64_t, std::string>> made_;
+  std::set<std::pair<pid_t, uint64_t>> listed_;  // The directories that threads have lately listed.
   Threads threads_;
 };
 
