@@ -9,6 +9,8 @@
 **Fix.** Before such a signal is sent, the mount finds the processes whose input another can still write to. The job's outcome decides about the files that they have open, and about all that they write if they ignore the signal.
 Holding back every file would have lost checkpoints.
 
+**Wrong guess.** At first that held back synced files too. An independent check showed that SQLite then lost a table, since the removal of its log went through.
+
 **Cost.** The signal waits for one search of the job's descriptors.
 
 **Test.** `test_a_stage_that_outlives_the_signal_publishes_no_half_file` in `tests/system/test_filters.py`.

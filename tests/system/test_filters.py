@@ -119,6 +119,23 @@ class Filters(MountTest):
         self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/out"))
         self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
 
+    def test_what_such_a_stage_syncs_or_commits_is_kept(self):
+        (self.a / "stage.py").write_text("""if True:
+            import os, signal, sqlite3, sys
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            db, out = sqlite3.connect("db", isolation_level=None), open("out", "wb", 0)
+            db.executescript("pragma journal_mode=wal; create table t(x)")
+            print(flush=True)
+            sys.stdin.read()
+            db.execute("insert into t values(7)")
+            db.close()
+            out.write(b"synced")
+            os.fsync(out)""")
+        run = self.start("sleep 600 | python3 stage.py")
+        run.terminate()
+        run.wait()
+        self.assertEqual(self.job("sqlite3 db 'select x from t'; cat out").stdout, b"7\nsynced")
+
     def test_the_end_of_the_input_does_not_overtake_a_signal(self):
         for retries in (0, 1) * 8:
             (self.a / "out").write_text("old")

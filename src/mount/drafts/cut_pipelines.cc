@@ -12,30 +12,46 @@ namespace {
 constexpr std::array kRequestsToEnd = {SIGTERM, SIGINT, SIGHUP, SIGQUIT};
 constexpr Duration kPatienceWithProc = 2s;
 
-// The processes whose standard input is a pipe that another can still write to.
-std::set<pid_t> later_stages(const ProcFolder& proc) {
-  std::map<pid_t, std::string> inputs;
-  std::set<std::string> fed;
+bool has_signal(const std::string& status, std::string_view mask, int signal) {
+  return (field(status, mask, 16) >> (signal - 1) & 1) != 0;
+}
+
+// Servers catch SIGHUP to read their settings again.
+bool may_end_of(const std::string& status, int signal) {
+  return !has_signal(status, "SigIgn", signal) && !(signal == SIGHUP && has_signal(status, "SigCgt", signal));
+}
+
+// The processes whose standard input is a pipe from one that the signal may end, or from another of these.
+std::set<pid_t> later_stages(const ProcFolder& proc, int signal) {
+  std::map<std::string, std::vector<pid_t>> readers;
+  std::map<pid_t, std::vector<std::string>> fed;
+  std::vector<pid_t> ending;
   for (const pid_t process : proc.numbers(".")) {
+    if (may_end_of(proc.read(process, "status"), signal)) ending.push_back(process);
     for (const int descriptor : proc.numbers(fmt::format("{}/fd", process))) {
       const std::string file = proc.file_of(process, descriptor);
       if (!file.starts_with("pipe:")) continue;
-      if (descriptor == STDIN_FILENO) inputs[process] = file;
-      if ((field(proc.read(process, fmt::format("fdinfo/{}", descriptor)), "flags", 8) & O_ACCMODE) !=
-          O_RDONLY)
-        fed.insert(file);
+      if (descriptor == STDIN_FILENO) readers[file].push_back(process);
+      const uint64_t flags = field(proc.read(process, fmt::format("fdinfo/{}", descriptor)), "flags", 8);
+      if ((flags & O_ACCMODE) != O_RDONLY) fed[process].push_back(file);
     }
   }
   std::set<pid_t> stages;
-  for (const auto& [process, input] : inputs) {
-    if (fed.contains(input)) stages.insert(process);
+  for (size_t next = 0; next < ending.size(); ++next) {
+    for (const std::string& pipe : fed[ending[next]]) {
+      for (const pid_t reader : readers[pipe]) {
+        if (stages.insert(reader).second) ending.push_back(reader);
+      }
+    }
   }
   return stages;
 }
 
+// A file that is read and written in place, such as a database, is no stream's copy.
 void leave_to_outcome(Inode& file, const std::function<bool(pid_t)>& is_stage) {
   Writing& writing = *file.writing;
-  if (!writing.writers.is_log() && std::ranges::any_of(writing.writers.processes(), is_stage))
+  if (!writing.writers.is_log() && !writing.writers.is_mappable() &&
+      std::ranges::any_of(writing.writers.processes(), is_stage))
     writing.undecided = true;
 }
 
@@ -45,15 +61,15 @@ void CutPipelines::before_signal(int signal) {
   if (std::ranges::count(kRequestsToEnd, signal) == 0) return;
   const auto stages = std::make_shared<std::set<pid_t>>();
   const auto proc = tree_.processes.folder();
-  const bool are_known =
-      run_detached(tree_.loop, tree_.loop.now() + kPatienceWithProc, [=] { *stages = later_stages(*proc); });
+  const bool are_known = run_detached(tree_.loop, tree_.loop.now() + kPatienceWithProc,
+                                      [=] { *stages = later_stages(*proc, signal); });
   for (const InodeRef& file : tree_.drafts.open_files()) {
     if (file->writing && !file->writing->closing)
       leave_to_outcome(*file, [&](pid_t writer) { return !are_known || stages->contains(writer); });
   }
   if (!are_known) return;
   for (const pid_t stage : *stages) {
-    if ((field(proc->read(stage, "status"), "SigIgn", 16) >> (signal - 1) & 1) != 0) unaware_.insert(stage);
+    if (has_signal(proc->read(stage, "status"), "SigIgn", signal)) unaware_.insert(stage);
   }
 }
 

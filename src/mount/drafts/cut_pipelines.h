@@ -2,7 +2,8 @@
 // that for the end of its work, and closes half a file. So the job's outcome decides about such a stage's
 // files.
 //
-// That leaves out what a stage opens after it has caught the signal, which may be a checkpoint.
+// That leaves out what a stage opens after it has caught the signal, which may be a checkpoint, and all that
+// it syncs.
 #pragma once
 
 #include <set>
