@@ -171,6 +171,17 @@ class OrderTest(RaceTest):
         self.job("flock l sh -c 'echo x > v/{frame}'; sleep 1; flock l ls -l v", "--frames=1-3",
                  "--output=v/{frame}")
 
+    def test_so_do_frames_that_read_all_that_they_list(self):
+        (self.a / "v").mkdir()
+        self.job("flock l sh -c 'echo x > v/{frame}'; sleep 1; flock l sh -c 'cat v/*'", "--frames=1-3",
+                 "--output=v/{frame}")
+
+    def test_tasks_that_take_two_numbers_each_get_them_once(self):
+        (self.a / "v").mkdir()
+        self.job("for f in {frame} {frame_end}; do flock l sh -c 'n=$(ls v | wc -l); echo $n > v/$0' $f; "
+                 "sleep 0.2; done", "--frames=1-6", "--chunk=2", "--output=v/{frame_each}")
+        self.assertCountEqual(map(int, shell("cat v/*", self.b).split()), range(6))
+
     def test_frames_whose_imports_list_their_folder_under_a_lock_neither_wait_nor_fail(self):
         for _, take, release in (FLOCK, MKDIR):
             shell("rm -rf ./*", self.a)

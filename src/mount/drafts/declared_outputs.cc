@@ -46,6 +46,15 @@ bool DeclaredOutputs::add(const std::string& path) {
   return paths_.size() > known;
 }
 
+std::vector<std::string> DeclaredOutputs::names_in(const std::string& folder) const {
+  std::vector<std::string> names;
+  for (auto path = paths_.lower_bound(folder); path != paths_.end() && path->starts_with(folder); ++path) {
+    if (std::string name = path->substr(folder.size()); !name.contains('/') && !is_journal(name))
+      names.push_back(std::move(name));
+  }
+  return names;
+}
+
 void DeclaredOutputs::keep_from(IndexFeeder& index) const {
   for (const std::string& name : paths_by_name_ | std::views::keys) index.withhold(name);
   for (const std::string& name : folder_names_) index.withhold_absence(name);

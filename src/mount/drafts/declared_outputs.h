@@ -53,6 +53,8 @@ class DeclaredOutputs {
   Result<void> check_not_moved(const Place& place);
   // Whether an output has this last name, so that a declared path may lead to it now or later.
   bool may_cover(const std::string& name) const { return paths_by_name_.contains(name); }
+  // The outputs' names in the folder with this path, which ends with a slash.
+  std::vector<std::string> names_in(const std::string& folder) const;
   // Whether a folder on a declared path has this name.
   bool may_lead_through(const std::string& name) const { return folder_names_.contains(name); }
   // Whether no cache may answer for the name, since that would hide a look at an output.

@@ -182,6 +182,15 @@ void OutputIntents::end_putting_off(uint64_t folder) {
   catch_up();
 }
 
+bool OutputIntents::is_done_in(const InodeRef& folder) const {
+  const auto is_written = [&](const std::string& name) {
+    return outputs_.contains(Place{folder, name}.key());
+  };
+  return std::ranges::any_of(outputs_ | std::views::values,
+                             [](const Output& each) { return !each.locks.empty(); }) &&
+         std::ranges::all_of(tree_.outputs.names_in(Place{folder, ""}.path()), is_written);
+}
+
 OutputWrite OutputIntents::describe(const Inode& draft) const {
   const Place place = {draft.parent, draft.entry.name};
   if (!place.parent || !tree_.outputs.covers(place)) return {};

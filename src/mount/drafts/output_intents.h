@@ -38,6 +38,8 @@ class OutputIntents {
   bool is_put_off(const PlaceKey& output) const;
   void end_putting_off(uint64_t folder);
 
+  // Whether others may be waiting for an output of this task, and it has none left to write in that folder.
+  bool is_done_in(const InodeRef& folder) const;
   OutputWrite describe(const Inode& draft) const;
   // After the outputs have been published or dropped. Blocks.
   void end();
