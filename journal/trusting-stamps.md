@@ -21,9 +21,11 @@ Only the last was built. The others were dropped by argument, and none was timed
 A read does, and so does a look, unless the same process goes on to change the name before it writes an output. That spares `>`, `cp` and `rm -rf`, and catches `[ -e s ] || step; touch s`.
 A folder that is written in and a file that is locked are tools, or `mkdir -p` and `flock` would fail retries. A listing counts only for names that came or went, since Python lists its folder at each import.
 
+At first, what was made before the log's first line counted too. An independent check showed that Python's compiled modules then failed plain retries. Now only an empty file does.
+
 Outputs that are edited or rewritten from their old version are left out. `ar` reads the old archive, and rightly trusts the objects of a failed `make`.
 
 ## What stays
 
 Three programs make the calls of sound ones: one that tests a stamp and rewrites it before it logs anything, one whose stamp is a folder that it writes in, and one whose stamp is outside the name space.
-They get only the remark in their report. The first two have a test that is expected to fail.
+So does one whose stamp has bytes, or is a folder, and comes before its first line. They get only the remark in their report. All but the third have a test that is expected to fail.

@@ -27,7 +27,7 @@ class RetriedLogs(MountTest):
 
     def test_so_it_does_whatever_the_stamp_is(self):
         for step in (f"[ -e new ] || {{ : > new; {FIRST}; }}",
-                     f"! mkdir new || {FIRST}",
+                     f"[ -d new ] || {{ {FIRST}; mkdir new; }}",
                      f"grep -q done state || {{ {FIRST}; echo done >> state; }}",
                      f"grep -q done state || {FIRST}; echo done > state",
                      f"[ state -nt todo/a ] || {{ {FIRST}; touch state; }}",
@@ -45,11 +45,18 @@ class RetriedLogs(MountTest):
                      "echo x > $(mktemp -d ./XXXXXX)/a",
                      "ls; t=$(mktemp ./XXXXXX); echo x > $t; mv $t frame",
                      "flock lock true; mkdir turn; rmdir turn",
+                     "[ ! -d w ] || rm -r w; mkdir w; echo x > w/a",
                      "chmod +x tool; ./tool"):
             with self.subTest(step):
                 shell("rm -rf ./*; echo : > tool", self.a)
                 self.retried(f"echo $WICK_ATTEMPT >> log; {step}; [ $WICK_ATTEMPT = 2 ]", 0)
                 self.assertEqual((self.b / "log").read_text(), "2\n")
+
+    def test_so_does_one_that_uses_what_was_made_before_the_first_line(self):
+        (self.a / "helper.py").write_text("x = 1")
+        self.retried("mkdir -p cache; python3 -Ec 'import helper'; echo $WICK_ATTEMPT >> log; "
+                     "[ $WICK_ATTEMPT = 2 ]", 0)
+        self.assertTrue((self.b / "__pycache__").exists())
 
     def test_so_does_one_that_trusts_a_stamp_but_writes_the_same_lines(self):
         self.retried(f"{FIRST}; [ -e stamp ] || {{ touch stamp; exit 1; }}; echo second >> log", 0)
@@ -58,8 +65,9 @@ class RetriedLogs(MountTest):
     @known_bug("a stamp that its tester rewrites or writes in cannot be told from a frame or its folder")
     def test_a_stamp_that_is_used_again_counts_too(self):
         statuses = []
-        for step in (f"[ -e new ] || {FIRST}; : > new", f"[ -d new ] || {FIRST}; mkdir -p new; : > new/a"):
+        for step in (f"[ -e new ] || {FIRST}; : > new", f"[ -d new ] || {FIRST}; mkdir -p new; : > new/a",
+                     f"! mkdir new || {FIRST}"):
             shell("rm -rf ./*", self.a)
             script = f"{step}; [ $WICK_ATTEMPT = 2 ] || exit 1; echo second >> log"
             statuses.append(self.job(script, "--output=log", "--retries=1", status=None).returncode)
-        self.assertEqual(statuses, [125, 125])
+        self.assertEqual(statuses, [125] * 3)

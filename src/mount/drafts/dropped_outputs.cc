@@ -67,6 +67,13 @@ InodeRef DroppedOutputs::log_at(const Place& place) const {
   return log == inodes.end() ? nullptr : *log;
 }
 
+bool DroppedOutputs::has_lines() const {
+  return std::ranges::any_of(outputs_ | std::views::values, [&](const Output& output) {
+    const InodeRef log = log_at(output.place);
+    return log && lines_size_of(*log) > 0;
+  });
+}
+
 bool DroppedOutputs::has_longer_trail(const Output& output) const {
   const InodeRef log = log_at(output.place);
   return log && lines_size_of(*log) > 0 &&

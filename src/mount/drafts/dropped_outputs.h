@@ -29,6 +29,8 @@ class DroppedOutputs {
   bool has_old_version(const PlaceKey& output) const {
     return outputs_.contains(output) && outputs_.at(output).has_old_version;
   }
+  // Whether the task has appended to any output.
+  bool has_lines() const;
   // Before a change to any other name. Blocks. If it fails, so do the job and all its later changes.
   Result<void> before_other_change();
   // Also covers stamps that came before the output, and versions that others have saved since the mark.

@@ -68,26 +68,44 @@ void Stamps::may_change(const Place& place, pid_t thread) {
                        (look->thread != thread &&
                         tree_.processes.process_of(look->thread) != tree_.processes.process_of(thread));
   }
-  for (const Inode* folder = place.parent.get(); Use* above = use_of(*folder); folder = folder->parent.get())
+  for (const Inode* folder = place.parent.get(); Use* above = use_of(*folder);
+       folder = folder->parent.get()) {
     above->is_tool = true;
+    above->is_trusted = false;
+  }
+}
+
+// Programs make folders and caches before they begin. An empty file has no other use than as a stamp.
+bool Stamps::is_preparation(const Left& left) const {
+  const auto is_empty_file = [](const InodeRef& each) {
+    return each->is(EntryKind::file) && each->entry.size == 0;
+  };
+  const std::vector<InodeRef> inodes = tree_.inodes.at_name(*left.place.parent, left.place.name);
+  return left.is_early && !left.stamp.existed() &&
+         (inodes.empty() || !std::ranges::all_of(inodes, is_empty_file));
 }
 
 void Stamps::note_change(const Place& place) {
   if (!place.parent || tree_.outputs.empty() || tree_.outputs.covers(place) || left_.contains(place.key()))
     return;
+  const bool is_early = !has_more_ && !tree_.dropped_outputs.has_lines();
+  if (is_early && left_bytes_ > kMostPathBytes) {
+    std::erase_if(left_, [&](const auto& each) { return is_preparation(each.second); });
+    left_bytes_ = trail().ByteSizeLong();
+  }
   has_more_ = left_bytes_ > kMostPathBytes;
   if (has_more_) return;
   proto::Trail::Stamp stamp;
   stamp.set_path(place.path());
   stamp.set_existed(has_missed_uses_ || known(place.key()).existed);
   left_bytes_ += stamp.ByteSizeLong();
-  left_.try_emplace(place.key(), place, std::move(stamp));
+  left_.try_emplace(place.key(), place, std::move(stamp), is_early);
 }
 
 proto::Trail Stamps::trail() const {
   proto::Trail trail;
-  for (const auto& [place, stamp] : left_ | std::views::values) {
-    if (!tree_.outputs.covers(place)) *trail.add_stamps() = stamp;
+  for (const Left& left : left_ | std::views::values) {
+    if (!tree_.outputs.covers(left.place) && !is_preparation(left)) *trail.add_stamps() = left.stamp;
   }
   trail.set_has_more(has_more_);
   return trail;

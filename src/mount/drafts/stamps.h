@@ -54,6 +54,13 @@ class Stamps {
     bool is_tool = false;  // It is a folder that is written in, or a file that is locked.
   };
 
+  struct Left {
+    Place place;
+    proto::Trail::Stamp stamp;
+    bool is_early = false;  // No declared log had a line yet.
+  };
+
+  bool is_preparation(const Left& left) const;
   Use* use_of(const PlaceKey& key);
   Use* use_of(const Inode& inode);
   Use known(const PlaceKey& key) const;
@@ -65,7 +72,7 @@ class Stamps {
   std::unordered_map<uint64_t, Use> uses_;  // By a digest of the place. An empty name stands for a listing.
   bool has_missed_uses_ = false;
   std::unordered_map<pid_t, uint64_t> wrote_output_at_;  // By thread.
-  std::map<PlaceKey, std::pair<Place, proto::Trail::Stamp>> left_;
+  std::map<PlaceKey, Left> left_;
   size_t left_bytes_ = 0;
   bool has_more_ = false;
 };
