@@ -12,6 +12,6 @@
 
 **Open.** Pages of a shared anonymous mapping that have been dropped from its tables show nowhere, nor do the buffers of pipes and sockets. Counting whole mappings would kill programs that only reserve them.
 
-**Cost.** Such a job cannot seal a file, and its static programs get `ENOSYS`.
+**Cost.** Such a job cannot seal or execute such a file, and its static programs get `ENOSYS`.
 
 **Test.** `test_it_counts_while_it_waits_in_a_socket` in `tests/system/test_memory_meter.py`. The one before it is expected to fail.
