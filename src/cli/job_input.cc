@@ -21,6 +21,7 @@ constexpr size_t kStartSize = 16 << 10;
 constexpr size_t kPieceSize = 256 << 10;
 constexpr size_t kMaxReplayed = 64 << 20;
 constexpr int kMillisecondsForCaller = 200;
+constexpr int kWaitsForWriter = 50;
 
 bool is_readable(int within_milliseconds = 0) {
   pollfd input{STDIN_FILENO, POLLIN, 0};
@@ -28,9 +29,9 @@ bool is_readable(int within_milliseconds = 0) {
 }
 
 // Whether the input has ended, so that all its bytes can be read without waiting.
-bool is_complete(mode_t type) {
+bool is_complete(mode_t type, int within_milliseconds = 0) {
   pollfd input{STDIN_FILENO, POLLRDHUP, 0};
-  return type == S_IFREG || poll(&input, 1, 0) == 1;
+  return type == S_IFREG || poll(&input, 1, within_milliseconds) == 1;
 }
 
 // For a file, FIONREAD would give only the low 32 bits.
@@ -48,10 +49,24 @@ bool in_background() {
   return foreground != -1 && foreground != getpgrp();
 }
 
+// Reads standard input without consuming the bytes.
+ssize_t peek(mode_t type, off_t origin, std::string& piece) {
+  if (type == S_IFREG) return pread(STDIN_FILENO, piece.data(), piece.size(), origin);
+  if (type == S_IFSOCK) return recv(STDIN_FILENO, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -1;
+  const Descriptor copy(ends[0]);
+  const Descriptor entrance(ends[1]);
+  fcntl(entrance.get(), F_SETPIPE_SZ, fcntl(STDIN_FILENO, F_GETPIPE_SZ));
+  const ssize_t size = tee(STDIN_FILENO, entrance.get(), piece.size(), SPLICE_F_NONBLOCK);
+  return size > 0 ? read(copy.get(), piece.data(), piece.size()) : size;
+}
+
 enum class Source : uint8_t {
-  pipeline,   // It was made for this command, and will end.
+  pipeline,   // It seems to have been made for this command.
   inherited,  // The caller reads it too.
-  caller,     // The caller may hold it open and never write, as `ssh` does.
+  caller,     // The caller holds it open, and may never write.
+  hidden,     // The caller is another user's, as under `sudo` and `ssh`.
 };
 
 Source source_of_stream() {
@@ -66,23 +81,29 @@ Source source_of_stream() {
     if (at->path().filename() == "0") return Source::inherited;
     source = Source::caller;
   }
-  return error || own.native().starts_with("socket:") ? Source::caller : source;
+  return error || own.native().starts_with("socket:") ? Source::hidden : source;
 }
 
-// A file's offset stays, since its next reader may be a loop.
-Result<std::string> read_to_end(bool is_file) {
-  std::string input(kMaxDescriptorSize + 1, '\0');
-  for (size_t size = 0; size < input.size();) {
-    is_readable(-1);
-    const size_t room = input.size() - size;
-    const ssize_t more = is_file ? pread(STDIN_FILENO, &input[size], room, static_cast<off_t>(size))
-                                 : read(STDIN_FILENO, &input[size], room);
-    if (more == 0 || (more < 0 && errno == EBADF)) return input.substr(0, size);
-    if (more < 0 && errno != EINTR && errno != EAGAIN) return system_error("cannot read the standard input");
-    size += std::max<ssize_t>(more, 0);
+Error too_much_input() {
+  return {
+      Code::too_large,
+      "a submitted job's input must end within 1 MiB and 10 s; have it read a file, and give it /dev/null"};
+}
+
+// False if the pipe or socket is not for the job.
+Result<bool> await_whole_stream(mode_t type) {
+  const Source source = source_of_stream();
+  if (source == Source::inherited) return false;
+  fcntl(STDIN_FILENO, F_SETPIPE_SZ, kMaxDescriptorSize);
+  if (source == Source::hidden) return is_complete(type, kMillisecondsForCaller);
+  if (source == Source::caller && !is_readable(kMillisecondsForCaller)) return false;
+  for (int waits = 0; waits < kWaitsForWriter && std::cmp_less(bytes_waiting(), kMaxDescriptorSize);
+       ++waits) {
+    if (is_complete(type, kMillisecondsForCaller)) return true;
   }
-  return fail(Code::too_large,
-              "a submitted job's input takes at most 1 MiB; have it read a file, and give it /dev/null");
+  if (bytes_waiting() > 0) return fail(too_much_input());
+  print_error("the job gets no standard input, since none came within 10 s");
+  return false;
 }
 
 }  // namespace
@@ -90,15 +111,24 @@ Result<std::string> read_to_end(bool is_file) {
 Result<std::string> submitted_input() {
   struct stat status{};
   if (fstat(STDIN_FILENO, &status) != 0) return "";
+  const mode_t type = status.st_mode & S_IFMT;
   // A file that has been begun is a loop's list, or the calling script.
-  if (S_ISREG(status.st_mode) && lseek(STDIN_FILENO, 0, SEEK_CUR) == 0) return read_to_end(true);
-  if (!S_ISFIFO(status.st_mode) && !S_ISSOCK(status.st_mode)) return "";
-  const Source source = source_of_stream();
-  if (source == Source::pipeline || (source == Source::caller && is_readable(kMillisecondsForCaller)))
-    return read_to_end(false);
-  if (bytes_waiting() > 0)
-    print_error("the job gets no standard input, since that pipe is also its caller's");
-  return "";
+  if (type == S_IFREG ? lseek(STDIN_FILENO, 0, SEEK_CUR) != 0 : type != S_IFIFO && type != S_IFSOCK)
+    return "";
+  if (type != S_IFREG && !WICK_TRY(await_whole_stream(type))) {
+    if (bytes_waiting() > 0)
+      print_error("the job gets no standard input, since that pipe may be its caller's");
+    return "";
+  }
+  const off_t size = bytes_waiting();
+  if (size <= 0) return "";
+  if (std::cmp_greater(size, kMaxDescriptorSize)) return fail(too_much_input());
+  std::string input(size, '\0');
+  const ssize_t copied = peek(type, 0, input);
+  // Another has been reading it, so it was not for the job.
+  if (bytes_waiting() < size) return "";
+  if (copied != size) return fail(Code::io, "cannot read the standard input");
+  return input;
 }
 
 JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(replayed), reading_(loop, 1) {
@@ -106,18 +136,6 @@ JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(repl
   if (type_ == S_IFREG) origin_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
   // An error can be ignored here, since `at` will meet it again.
   if (isatty(STDIN_FILENO) != 1 && is_readable()) std::ignore = read_more();
-}
-
-// Reads standard input without consuming the bytes.
-ssize_t JobInput::peek(std::string& piece) const {
-  if (type_ == S_IFREG) return pread(STDIN_FILENO, piece.data(), piece.size(), origin_);
-  if (type_ == S_IFSOCK) return recv(STDIN_FILENO, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -1;
-  const Descriptor copy(ends[0]);
-  const Descriptor entrance(ends[1]);
-  const ssize_t size = tee(STDIN_FILENO, entrance.get(), piece.size(), SPLICE_F_NONBLOCK);
-  return size > 0 ? read(copy.get(), piece.data(), piece.size()) : size;
 }
 
 void JobInput::take_peeked(size_t size) {
@@ -130,7 +148,7 @@ Result<void> JobInput::read_more() {
   const bool peeking = first && (type_ == S_IFREG || type_ == S_IFIFO || type_ == S_IFSOCK);
   const bool complete = peeking && is_complete(type_);
   std::string piece(first ? kStartSize : kPieceSize, '\0');
-  const ssize_t size = peeking ? peek(piece) : read(STDIN_FILENO, piece.data(), piece.size());
+  const ssize_t size = peeking ? peek(type_, origin_, piece) : read(STDIN_FILENO, piece.data(), piece.size());
   if (size < 0 && (errno == EINTR || errno == EAGAIN)) return {};
   if (size < 0 && errno != EBADF) return system_error("cannot read the standard input");
   ended_ = size <= 0 || (complete && size == bytes_waiting());

@@ -14,8 +14,7 @@
 
 namespace wick::cli {
 
-// All the input of a job that is only submitted. What belongs to the caller, as a loop's list does, is left
-// out.
+// All the input of a job that is only submitted. None is consumed, since it may be a loop's list.
 Result<std::string> submitted_input();
 
 class JobInput {
@@ -34,7 +33,6 @@ class JobInput {
 
  private:
   Result<void> read_more();
-  ssize_t peek(std::string& piece) const;
   void take_peeked(size_t size);
 
   LinuxLoop& loop_;

@@ -151,6 +151,10 @@ class Reports(ClusterTest):
         for script in (f"seq 3 | {loop}", f"seq 3 > list; {loop} < list"):
             self.assertEqual(self.outputs_of_jobs(script), ["1", "2", "3"], script)
 
+    def test_nor_is_it_used_up_if_the_loop_is_out_of_sight(self):
+        submit = "exec 3<&0 < /dev/null; sh -c 'exec wick submit echo $0 <&3' $n; :"
+        self.assertEqual(self.outputs_of_jobs(f"seq 3 | while read n; do ({submit}); done"), ["1", "2", "3"])
+
     def test_submit_does_not_wait_for_an_input_that_its_caller_leaves_open(self):
         with self.cluster.start("submit", "true", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as submit:
             self.assertEqual(submit.wait(120), 0)
