@@ -8,6 +8,9 @@
 
 **Fix.** As with a rename, only a writer or its descendant means the draft. Anybody else links the published version.
 
-**Cost.** Such a link to a new file that is still being written gets `EACCES`.
+**Wrong guesses.** The independent check of the fix found that an edit in place then lost to the link, that an idle opener made a finished change count as unfinished, and that
+removing the first name dropped a rewrite. Only a rewrite is now linked in that way, and it goes into the history if its name is removed.
 
-**Test.** `test_so_has_a_hard_link` in `tests/system/open_files.py`.
+**Cost.** Such a link to a new file or an edit that is still being written gets `EACCES`.
+
+**Test.** `test_so_has_a_hard_link` and the three after it, in `tests/system/open_files.py`.

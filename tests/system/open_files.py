@@ -205,6 +205,27 @@ class OpenFilesCases(MountTest):
             self.do(end)
             self.check(frame=frame, backup="good")
 
+    def test_a_link_drops_no_edit(self):
+        shell("printf old > f", self.b)
+        self.do("|f = open('f', 'r+b', 0); f.write(b'ne')")
+        self.assertEqual(self.ask("os.link('f', 'g')"), "EACCES")
+        self.do("|f.write(b'w'); f.close()")
+        self.check(f="new")
+
+    def test_a_link_has_a_finished_change_although_the_file_has_an_idle_opener(self):
+        for way in ("r+b", "wb"):
+            shell("rm -f *; printf old > f", self.b)
+            self.do("|idle = open('f', 'r+b')",
+                    f"""sh("python3 -c \\"open('f', '{way}').write(b'new')\\"")""",
+                    "os.link('f', 'g')", "|idle.close()")
+            self.check(f="new", g="new")
+
+    def test_a_rewrite_is_kept_if_a_link_and_a_removal_move_its_file(self):
+        shell("printf old > f", self.b)
+        self.do("|f = open('f', 'wb', 0); f.write(b'new')", "os.link('f', 'g'); os.unlink('f')")
+        self.check_refused("|f.close()")
+        self.check_kept("f", "new")
+
     def test_a_draft_hides_no_change_of_its_name(self):
         for way, change in (("r+b", "mv f g; printf new > f"), ("wb", "mv f g; printf new > f"),
                             ("r+b", "printf new > f"), ("r+b", "rm f")):

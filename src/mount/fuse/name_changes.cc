@@ -124,6 +124,17 @@ bool means_draft(const Writing& writing, pid_t caller) {
          (writing.close_covered && !writing.writers.any_keeps_it());
 }
 
+// An edit is linked as it was at a close, as it is for another machine. Idle openers do not hold a rewrite
+// back.
+bool link_means_draft(const Tree& tree, const InodeRef& inode, pid_t caller) {
+  const std::shared_ptr<Writing> writing = inode->writing;
+  if (writing->writers.is_log() || means_draft(*writing, caller)) return true;
+  const std::set<pid_t> changers = writing->writers.changers();
+  return writing->close_covered &&
+         (!writing->takes_name() ||
+          (!changers.empty() && !tree.processes.any_writes_to(changers, inode->number)));
+}
+
 DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, const NamedFile& replaced) {
   const Inode& draft = *source.draft;
   const Writing& writing = *draft.writing;
@@ -345,13 +356,14 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
     if (const std::optional<Entry> made = WICK_TRY(links.add_as_sequel(*inode, place)))
       return tree.inodes.add(place.parent, *made);
     const std::shared_ptr<Writing> writing = inode->writing;
-    const bool means_saved =
-        inode->unpublished() && !writing->writers.is_log() && !means_draft(*writing, request.thread());
+    const bool means_saved = inode->unpublished() && !link_means_draft(tree, inode, request.thread());
     tree.drafts.wait_for_releases();
     if (!means_saved) WICK_TRY(tree.drafts.sync_under_lock(*inode));
     const auto turn = take_turn(tree.loop, *inode);
     if (inode->unpublished()) {
-      if (!means_saved || inode->entry.version == 0) return fail(Code::denied, "it is being written");
+      // Only a rewrite can go on as a file of its own.
+      if (!means_saved || inode->entry.version == 0 || !writing->takes_name())
+        return fail(Code::denied, "it is being written");
       WICK_TRY(tree.publisher.withdraw_pending(*inode));
     }
     if (!inode->parent) return fail(Code::not_found);

@@ -69,11 +69,10 @@ Result<void> NamedFile::end_by(const std::function<Result<void>()>& change) {
 
 void NamedFile::unlink(HardLinks& links) const {
   for (const InodeRef& inode : inodes) {
-    // The file lives on under a name that another machine has given it, which the edit can never reach.
-    if (is_version_of(entry, inode->entry) && entry->links > 1 && tree_.drafts.may_be_overtaken(*inode) &&
-        !inode->writing->takes_name())
+    // The file lives on under a name that it has been given since, which the draft can never reach.
+    if (is_version_of(entry, inode->entry) && entry->links > 1 && tree_.drafts.may_be_overtaken(*inode))
       tree_.drafts.failures().spoil(*inode, DraftState::failed,
-                                    {Code::version_conflict, "another machine has given it a second name"});
+                                    {Code::version_conflict, "it has been given a second name"});
     Inodes::unlink(*inode);
   }
   // These would bring the name back, or replace its next file.
