@@ -121,7 +121,7 @@ plain append then gives the same three requests. `fuse_write_flags` sends only t
 | Read the writer's call and its flags in `/proc` | Chosen. It is exact, since the thread waits for the answer |
 
 That look is made only for a write whose offset is not the size, while the size is in doubt. It fails for `io_uring` and AIO, and for a process that the mount may not
-trace. Such a write first got `EIO`. But so did a plain append that raced with the truncation, which is far more common, so it is [refused only where no append can start](bugs/unseen-noappend-write-is-appended.md). After a write that
+trace. Such a write first got `EIO`. But so did a plain append that raced with the truncation, which is far more common, so it is appended. [A narrower refusal](bugs/unseen-noappend-write-is-appended.md) failed too. After a write that
 Linux has misplaced or not heard of, the mount takes a turn, so the doubt ends at once.
 
 ## `syncfs`

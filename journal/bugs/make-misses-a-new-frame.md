@@ -12,6 +12,8 @@ opened.
 time before it closes it. In a folder that a task has listed, a new file with the ending of one of its sources there counts as an edited source.
 Counting every new name would undo the first fix for any Python task, which lists its own folder.
 
+**Wrong guesses.** At first the save counted towards those 0.5 s, so git took its own checkout for modified after a stall.
+
 **Cost.** A task waits for a commit when it first writes a new output too, and the first listing of that folder asks its processor, which takes 2 s if
 that has died.
 

@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from mounts import MountTest, shell
 
@@ -36,6 +37,19 @@ class NewFrames(MountTest):
             time.sleep(0.6)
             shell("make", self.b)
         self.check_movie()
+
+    def test_a_new_file_whose_close_is_only_slow_keeps_a_time_from_before_its_save(self):
+        def resume():
+            time.sleep(1.5)
+            now = time.time_ns()
+            self.cluster.run("fault", "resume", "s0", "s1", "s2")
+            return now
+
+        with ThreadPoolExecutor() as threads, open(self.a / "2.fr", "wb", 0) as frame:
+            self.cluster.run("fault", "pause", "s0", "s1", "s2")
+            resumed = threads.submit(resume)
+            frame.write(b"2\n")
+        self.assertLess((self.b / "2.fr").stat().st_mtime_ns, resumed.result())
 
     def test_a_frame_that_is_added_after_a_task_has_built_the_movie(self):
         self.beside_task("movie", "make -s", "ls -l; echo 2 > 2.fr")

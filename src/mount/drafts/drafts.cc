@@ -230,23 +230,12 @@ void Drafts::note_returned_opens(Inode& inode, uint64_t handle, pid_t thread) {
 
 // Linux starts an append at the size that it knows. If that is the mount's, any other offset is the
 // program's, as with `RWF_NOAPPEND`.
-Result<bool> Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
+bool Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
   if (write.kind != WriteKind::appended) return false;
-  Writing& writing = *inode.writing;
-  if (write.offset == inode.entry.size) {
-    if (write.offset == 0 && !writing.truncators.empty())
-      writing.stale_sizes.note_first_append(processes_, request.thread(), client_.deadline());
-    return true;
-  }
+  if (write.offset == inode.entry.size) return true;
   if (inode.agreed_size == inode.entry.size) return false;
-  const std::optional<bool> seen = is_appending(processes_, request.thread(), client_.deadline());
   // A thread that was interrupted may have been seen in its next call. As an append, its write is undone.
-  if (request.is_answered()) return true;
-  if (seen == false) return false;
-  if (!seen && !writing.truncators.empty() && !writing.stale_sizes.includes(write.offset))
-    return fail(Code::io, "Linux does not say where the write belongs");
-  writing.stale_sizes.note(write.offset + write.data.size());
-  return true;
+  return is_appending(processes_, request.thread(), client_.deadline()) || request.is_answered();
 }
 
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
@@ -262,7 +251,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   }
   const auto turn = take_turn(loop_, inode);
   note_returned_opens(inode, write.handle, request.thread());
-  const bool appends = WICK_TRY(is_append(inode, request, write));
+  const bool appends = is_append(inode, request, write);
   Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
   const uint64_t offset = appends ? inode.entry.size : write.offset;
   const bool adds_to_log = offset == draft->size() && (appends || writing->writers.is_log());
@@ -317,9 +306,6 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
   note_returned_opens(inode, handle, thread);
-  if ((handle & kTruncatingHandle) != 0 && size == 0) {
-    writing.stale_sizes.note_truncation(inode.entry.size, !writing.truncators.empty(), loop_.now());
-  }
   const bool was_saved = writing.is(DraftState::saved);
   Draft* draft = WICK_TRY(begin_change(inode, thread));
   // A process that has opened the file twice may go on to write it through the other handle.
@@ -427,6 +413,7 @@ Result<void> Drafts::sync(Inode& inode) {
 
 Result<void> Drafts::sync_under_lock(Inode& inode) {
   if (inode.writing) inode.writing->appender.reset();
+  if (may_publish(inode)) publisher_.stamp_if_late(inode);
   if (inode.writing || !inode.parent) return sync(inode);
   // A reader may have an older version of the file that is being written.
   for (const InodeRef& other : inodes_.at_name(*inode.parent, inode.entry.name)) {
@@ -545,6 +532,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
   if (close != Close::writer_killed && !interrupted) {
     if (close == Close::not_last) return {};
     if (behind_ != nullptr && !may_publish(inode)) return {};
+    if (may_publish(inode)) publisher_.stamp_if_late(inode);
     WICK_TRY(wait_for_append(inode, client_.deadline()));
     if (behind_ != nullptr && !writing->pending_version && !writing->renamed_over &&
         behind_->covers_close(inode) && !writing->appender &&

@@ -145,7 +145,7 @@ class Drafts {
  private:
   Result<void> check_servers_after_wait(const Inode& inode, Instant began);
   Result<void> wait_for_append(Inode& inode, Instant deadline);
-  Result<bool> is_append(const Inode& inode, const Request& request, const Write& write) const;
+  bool is_append(const Inode& inode, const Request& request, const Write& write) const;
   Result<Draft*> begin_change(Inode& inode, pid_t thread);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;

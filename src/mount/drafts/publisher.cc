@@ -160,8 +160,16 @@ Result<void> Publisher::resolve_unheard(Inode& inode) {
 
 void Publisher::stamp(Inode& inode, int64_t now) {
   const Writing& writing = *inode.writing;
-  if (inode.time_set || !writing.draft) return;
-  if (inode.entry.version == 0 && !writing.hides_entry && now < inode.entry.modified + kPromptClose.count())
+  if (inode.time_set || !writing.draft || (inode.entry.version == 0 && !writing.hides_entry)) return;
+  inode.entry.modified = inode.entry.changed = now;
+  kernel_cache_.drop_attributes(inode);
+}
+
+void Publisher::stamp_if_late(Inode& inode) {
+  const Writing& writing = *inode.writing;
+  const int64_t now = committer_.wall_time();
+  if (inode.time_set || inode.entry.version != 0 || !writing.draft || writing.close_covered ||
+      now < inode.entry.modified + kPromptClose.count())
     return;
   inode.entry.modified = inode.entry.changed = now;
   kernel_cache_.drop_attributes(inode);

@@ -46,9 +46,11 @@ class Publisher {
   Result<void> publish_together(std::span<const InodeRef> inodes);
   Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
 
-  // Gives a draft that is about to appear this time, unless its program chose one.
-  // Otherwise what was built without it since the last write would look up to date.
+  // Gives a draft that is about to take an older version's place this time, unless its program chose one.
+  // Otherwise what was built from the older version since the last write would look up to date.
   void stamp(Inode& inode, int64_t now);
+  // The same for a new file, as its close or `fsync` begins, if that is long after its last write.
+  void stamp_if_late(Inode& inode);
   int64_t wall_time() const { return committer_.wall_time(); }
 
   // Gives the inode's saved file a new mode or time, unless that has been replaced or removed.

@@ -17,7 +17,6 @@
 #include "client/claims/pending_version.h"
 #include "mount/drafts/renamed_over.h"
 #include "mount/drafts/savers.h"
-#include "mount/drafts/write_calls.h"
 #include "mount/drafts/writers.h"
 #include "mount/fuse/inodes.h"
 #include "protocol/lock_ranges.h"
@@ -166,7 +165,6 @@ class Writing {
   // The handles and threads of opens with `O_TRUNC` that may not have returned. Linux takes the size to be 0
   // at some time before they do.
   std::map<uint64_t, pid_t> truncators;
-  StaleSizes stale_sizes;
 
   // Made at the first change. Without it, the bytes are those of the inode's entry.
   std::shared_ptr<Draft> draft;
