@@ -87,6 +87,7 @@ class Links(MountTest):
         for take, end in ("os.mkdir", "os.rmdir"), ("os.mknod", "os.remove"):
             self.assertEqual(program(f"lock = 'shot/assets/lock'; {take}(lock); os.listdir('shot/assets'); "
                                      f"{end}(lock)"), "ok")
+        self.assertEqual(program("import shutil; os.makedirs(lock + '/inner'); shutil.rmtree(lock)"), "ok")
 
     def test_make_may_remove_a_failed_target_and_a_script_there_a_name_that_it_is_given(self):
         (self.a / "shot/Makefile").write_text(".DELETE_ON_ERROR:\n%.exr: %\n\techo half > $@; false\n")

@@ -296,7 +296,8 @@ class BetweenWorkstations(MountTest):
         self.cluster.run("fault", "heal")
         for number, name in enumerate(names):
             outcome = holder(f"closes[{number}].result()"), (self.b / name).read_text()
-            self.assertIn(outcome, [("ok", "new"), ("EIO", "old")])
+            self.assertIn(outcome, [("ok", "new"), ("EIO", "old"),
+                                    ("ETIMEDOUT", "new"), ("ETIMEDOUT", "old")])
 
     def test_the_last_close_of_an_empty_lock_file_says_that_its_name_was_lost(self):
         mount, directory = self.new_mount("w0")

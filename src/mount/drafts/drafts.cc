@@ -591,7 +591,12 @@ Result<void> Drafts::save_closed(Inode& inode, bool is_still_open) {
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
   Result<void> saved = save_as_pending(inode, is_still_open);
   // The lock may have been lost while the reply was on its way, and the release could tell nobody.
-  if (saved && writing.lost_lock) return finish(inode);
+  if (saved && writing.lost_lock) {
+    Result<void> finished = finish(inode);
+    // The servers may have named the version meanwhile.
+    if (!finished) finished.error().code = Code::incomplete;
+    return finished;
+  }
   writing.close_covered = saved.has_value();
   // The save may have taken long. The version is named with the time that the file has then.
   if (saved && writing.is(DraftState::pending)) publisher_.stamp(inode, publisher_.wall_time());

@@ -88,7 +88,7 @@ void LinkWalks::listed(uint64_t handle, pid_t thread) {
     if (key.first == directory.id) {
       walk.listed = std::max(walk.listed, Reach::link);
       walk.was_refused = false;
-    } else if (walk.listed == Reach::link) {
+    } else if (walk.listed == Reach::link && !is_in_own_folder(thread, directory)) {
       walk.listed = Reach::below;
     }
   }
@@ -119,6 +119,14 @@ bool LinkWalks::refuses_removal(pid_t thread, const Place& place) {
     walk.rested = {};
     return walk.was_refused = true;
   });
+}
+
+bool LinkWalks::is_in_own_folder(pid_t thread, const Inode& directory) const {
+  const pid_t process = tree_.processes.process_of(thread);
+  for (const Inode* each = &directory; each->parent && !is_link(*each); each = each->parent.get()) {
+    if (made_.contains({process, each->parent->id, each->entry.name})) return true;
+  }
+  return false;
 }
 
 // Such as its lock file, or a target that a command of `make` has spoiled.

@@ -68,6 +68,7 @@ class LinkWalks {
   // Nothing if Linux does not show the thread's working directory.
   std::optional<bool> works_in(pid_t thread, const Inode& link) const;
   bool begins_walk(pid_t thread, const Open& open) const;
+  bool is_in_own_folder(pid_t thread, const Inode& directory) const;
   bool is_own(pid_t thread, const Walk& walk, const Place& place) const;
   Walk& walk_at(pid_t thread, const Inode& link);
   // The walks at or above the directory that bind the thread.
