@@ -6,10 +6,11 @@
 
 **Cause.** The first stage's death ended the pipe, and the last one closed its file in the ordinary way during the grace period.
 
-**Fix.** Before such a signal is sent, the mount finds the processes whose input another can still write to. The job's outcome decides about the files that they have open, and about all that they write if they ignore the signal.
+**Fix.** Before such a signal is sent, the mount finds the processes whose input another can still write to. The job's outcome decides about the files that they have open.
 Holding back every file would have lost checkpoints.
 
 **Wrong guess.** At first that held back synced files too. An independent check showed that SQLite then lost a table, since the removal of its log went through.
+Files that were opened after an ignored signal were held back too, until a loop of `gzip` left neither name. Those stay open, as do stages that also read a file.
 
 **Cost.** The signal waits for one search of the job's descriptors.
 

@@ -41,7 +41,6 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   drafts.on_changed = [this](Inode& inode) {
     output_intents.note_write(inode);
-    cut_pipelines.note_write(inode);
     if (!outputs.empty()) stamps.note_change({inode.parent, inode.entry.name});
     tell_followers(*this, inode);
   };

@@ -109,7 +109,6 @@ class Filters(MountTest):
     def test_a_stage_that_outlives_the_signal_publishes_no_half_file(self):
         ready = "read line; echo"
         for stage in (f"trap '' TERM; {{ echo half >&3; {ready}; cat; }} 3> out",
-                      f"trap '' TERM; {ready}; sort > /tmp/all; cp /tmp/all out",
                       f"trap : TERM; {{ echo half >&3; {ready}; cat; }} 3> out; echo saved > checkpoint"):
             (self.a / "out").write_text("old")
             run = self.start(f"(echo a; echo b; sleep 600) | ({stage})")
@@ -118,6 +117,21 @@ class Filters(MountTest):
             self.assertEqual((self.a / "out").read_text(), "old", stage)
         self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/out"))
         self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
+
+    @known_bug("a file that a stage opens after the signal cannot be told from a checkpoint")
+    def test_nor_if_it_opens_the_file_afterwards(self):
+        run = self.start("(echo a; sleep 600) | (trap '' TERM; read a; echo; cat; echo $a > out)")
+        run.terminate()
+        run.wait()
+        self.assertFalse((self.a / "out").exists())
+
+    def test_a_copy_that_such_a_stage_is_making_is_kept(self):
+        (self.a / "in").write_text("only")
+        run = self.start("(echo; sleep 600) | (trap '' TERM; read; exec 3< in 4> out; echo; cat; "
+                         "cat <&3 >&4; rm in)")
+        run.terminate()
+        run.wait()
+        self.assertEqual((self.a / "out").read_text(), "only")
 
     def test_what_such_a_stage_syncs_or_commits_is_kept(self):
         (self.a / "stage.py").write_text("""if True:

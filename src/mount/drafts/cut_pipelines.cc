@@ -26,14 +26,17 @@ std::set<pid_t> later_stages(const ProcFolder& proc, int signal) {
   std::map<std::string, std::vector<pid_t>> readers;
   std::map<pid_t, std::vector<std::string>> fed;
   std::vector<pid_t> ending;
+  std::set<pid_t> file_readers;
   for (const pid_t process : proc.numbers(".")) {
     if (may_end_of(proc.read(process, "status"), signal)) ending.push_back(process);
     for (const int descriptor : proc.numbers(fmt::format("{}/fd", process))) {
       const std::string file = proc.file_of(process, descriptor);
+      const uint64_t flags = field(proc.read(process, fmt::format("fdinfo/{}", descriptor)), "flags", 8);
+      const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
+      if (only_reads && file.starts_with('/') && !file.starts_with("/dev/")) file_readers.insert(process);
       if (!file.starts_with("pipe:")) continue;
       if (descriptor == STDIN_FILENO) readers[file].push_back(process);
-      const uint64_t flags = field(proc.read(process, fmt::format("fdinfo/{}", descriptor)), "flags", 8);
-      if ((flags & O_ACCMODE) != O_RDONLY) fed[process].push_back(file);
+      if (!only_reads) fed[process].push_back(file);
     }
   }
   std::set<pid_t> stages;
@@ -44,6 +47,8 @@ std::set<pid_t> later_stages(const ProcFolder& proc, int signal) {
       }
     }
   }
+  // A loop's `gzip FILE` has only inherited the pipe, and will remove its source.
+  std::erase_if(stages, [&](pid_t each) { return file_readers.contains(each); });
   return stages;
 }
 
@@ -67,17 +72,6 @@ void CutPipelines::before_signal(int signal) {
     if (file->writing && !file->writing->closing)
       leave_to_outcome(*file, [&](pid_t writer) { return !are_known || stages->contains(writer); });
   }
-  if (!are_known) return;
-  for (const pid_t stage : *stages) {
-    if (has_signal(proc->read(stage, "status"), "SigIgn", signal)) unaware_.insert(stage);
-  }
-}
-
-void CutPipelines::note_write(Inode& file) const {
-  if (unaware_.empty() || !file.writing || file.writing->undecided) return;
-  leave_to_outcome(file, [&](pid_t writer) {
-    return tree_.processes.is_or_descends_from(writer, [&](pid_t each) { return unaware_.contains(each); });
-  });
 }
 
 }  // namespace wick::mount
