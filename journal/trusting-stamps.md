@@ -23,6 +23,9 @@ A folder that is written in and a file that is locked are tools, or `mkdir -p` a
 
 At first, what was made before the log's first line counted too. An independent check showed that Python's compiled modules then failed plain retries. Now only an empty file does.
 
+A trail first held 32 KiB of paths, and one that overflowed failed every retry. The same check showed that this failed renders of many tiles, and that 3,000 files with a line each took 16 s instead of 2.
+It now holds 8 KiB, and an overflow fails only a retry that changes fewer names.
+
 Outputs that are edited or rewritten from their old version are left out. `ar` reads the old archive, and rightly trusts the objects of a failed `make`.
 
 ## What stays

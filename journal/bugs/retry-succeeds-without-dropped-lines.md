@@ -8,7 +8,7 @@
 
 **Fix.** The mark records both, and a retry that [trusts one of those stamps](../trusting-stamps.md) fails unless it writes the same lines.
 
-**Cost.** While a task has lines in a declared log, each of the first 500 or so other names that it changes costs a commit. Retries with declared outputs go without the shared index.
+**Cost.** While a task has lines in a declared log, each of the first 150 or so other names that it changes costs a commit. Retries with declared outputs go without the shared index.
 
 **Wrong guess.** The report told users to touch the log, which cleared nothing if the log was missing. It does now.
 

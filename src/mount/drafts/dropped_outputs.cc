@@ -160,7 +160,9 @@ void DroppedOutputs::after_failure() {
 Result<void> DroppedOutputs::check_trail(const InodeRef& log, const proto::Trail& trail) const {
   if (trail.has_lines_digest() && digest_of_lines(log, trail.lines_size()) == trail.lines_digest()) return {};
   const std::optional<std::string> stamp = WICK_TRY(tree_.stamps.find_trusted(trail));
-  if (!stamp && !trail.has_more()) return {};
+  // One that has changed as many names as were recorded has most likely begun afresh.
+  const bool has_done_less = trail.has_more() && std::cmp_less(tree_.stamps.count(), trail.stamps_size());
+  if (!stamp && !has_done_less) return {};
   return fail(
       Code::version_conflict,
       fmt::format("what an earlier attempt appended to {} was dropped, and this one may have skipped it "

@@ -11,7 +11,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostUses = 1 << 17;
-constexpr size_t kMostPathBytes = 32 << 10;
+constexpr size_t kMostPathBytes = 8 << 10;
 
 uint64_t digest_of(const PlaceKey& key) {
   return XXH3_64bits_withSeed(key.second.data(), key.second.size(), key.first);
