@@ -46,6 +46,32 @@ TEST(Space, DestroyedFilesAreCompactedAwayAndTheRestStay) {
   });
 }
 
+TEST(Space, AWriterIsRefusedWhileDraftsThatFindNoRoomHoldAllTheMemory) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    for (const char* name : {"s1", "s2"}) cluster.machine(name).set_disk_capacity(24 << 20);
+    for (uint64_t seed = 2; Files(cluster.client()).create(Bytes(random_bytes(seed, kChunk))); ++seed)
+      ASSERT_LT(seed, 1000);
+    Fresh writer(cluster, {.file_cache_bytes = kChunk / 4, .draft_bytes = kChunk});
+    Threads retrying(cluster.loop());
+    for (uint64_t seed = 0; seed < 16; ++seed) {
+      retrying.spawn([&, seed] {
+        const auto stuck = writer.files().draft();
+        for (uint64_t chunk = 0;; cluster.loop().sleep_for(1s)) {
+          while (stuck->write(chunk * kChunk, random_bytes(seed << 32 | chunk, kChunk - 1))) ++chunk;
+          std::ignore = stuck->upload();
+        }
+      });
+    }
+    cluster.loop().sleep_for(10s);
+    Result<void> written;
+    Threads writing(cluster.loop());
+    writing.spawn([&] { written = writer.files().draft()->write(0, "x"); });
+    ASSERT_TRUE(writing.join(cluster.loop().now() + 2min));
+    EXPECT_CODE(written, Code::no_space);
+  });
+}
+
 TEST(Space, UncommittedBytesGoAndTheirProofWithThem) {
   SimCluster cluster(2);
   cluster.run([&] {

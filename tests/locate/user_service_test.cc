@@ -83,6 +83,31 @@ TEST_P(UserServices, ACleanMoveIsFollowedWithinOneSecond) {
   });
 }
 
+TEST_P(UserServices, AReplacedJobThatStartsBesideItsSuccessorTakesNoCalls) {
+  run([&] {
+    const Capability target = must(capability(1));
+    int refusals = 0;
+    a_.start([&, address = cluster_.address()] {
+      const auto session = must(Session::open(a_.loop(), address, {.address = {0, 7000}}));
+      const auto serve_as = [&](uint64_t job) {
+        Client client{*session, cluster_.login()};
+        client.login.service_job = job;
+        return must(UserService::open(client, Secret{1}))->serve([](auto&&...) -> Result<Bytes> {
+          return Bytes("here");
+        });
+      };
+      Threads successor(a_.loop());
+      successor.spawn([&] {
+        a_.loop().sleep_for(1s);
+        std::ignore = serve_as(2);
+      });
+      for (;; ++refusals) EXPECT_CODE(serve_as(1), Code::version_conflict);
+    });
+    cluster_.eventually([&] { return refusals > 0; });
+    while (refusals < 200) EXPECT_OK(ask(target, "x"));
+  });
+}
+
 // Each round makes its call a little later in the stop, on an idle channel and on a new one.
 TEST_P(UserServices, ACallThatMeetsACleanStopHasADefiniteOutcomeHoweverTheProgramEnds) {
   run([&] {

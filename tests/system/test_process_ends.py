@@ -1,5 +1,7 @@
 """Once `kill`, `destroy` or a segment's `revoke` has returned, a spawned process can change nothing more."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from cluster import ClusterTest, eventually
 
 import wick
@@ -38,3 +40,13 @@ class Ends(ClusterTest):
         self.wick.write(renewed, 0, b"fresh")
         self.assertIn("revoked", process.wait(60).reason)
         self.assertEqual(self.wick.read(renewed), b"fresh")
+
+    def test_a_spawn_finds_a_processor_that_restarts_meanwhile(self):
+        self.cluster.run("fault", "kill", "p0")
+        spawning = self.enterContext(ThreadPoolExecutor()).submit(self.wick.spawn, "p0", ["echo", "ran"])
+        try:
+            with self.assertRaises(wick.Error), wick.connect(self.cluster.dir, timeout=0.5) as brief:
+                brief.spawn("p0", ["true"])
+        finally:
+            self.cluster.run("node", "start", "p0")
+        self.assertEqual(spawning.result().wait().stdout, b"ran\n")

@@ -132,7 +132,8 @@ class ChunkedDraft : public Draft {
     }
     // A file of one chunk that was sent early is its own root, which the seal must carry.
     if (rest.empty()) rest.push_back({result.first, WICK_TRY(load(0))});
-    Upload sealed = WICK_TRY(staging->seal_renewably(size_, std::move(stored), std::move(rest)));
+    Upload sealed = WICK_TRY(
+        cache_.draft_memory.note(staging->seal_renewably(size_, std::move(stored), std::move(rest))));
     uploaded_ = std::move(result);
     return sealed;
   }
@@ -270,19 +271,23 @@ class ChunkedDraft : public Draft {
 
   Result<void> wait_for_memory() {
     spill_error_.reset();
-    while (cache_.draft_memory.full()) {
+    std::optional<Error>& refusal = cache_.draft_memory.refusal;
+    for (refusal.reset(); cache_.draft_memory.full();) {
       if (spill_error_) return fail(*spill_error_);
+      // Other drafts hold the memory, and the servers have no room for those either.
+      if (refusal && refusal->code == Code::no_space) return fail(*refusal);
       WICK_TRY(wait_patiently([&](Instant until) { cache_.draft_memory.shed_and_wait(until); }));
     }
     return {};
   }
 
   // All of the writer's waits share one timeout, which starts again when the servers take any draft's chunk.
+  // One server may take a chunk again and again, while no second one does.
   Result<void> wait_patiently(const std::function<void(Instant until)>& wait) {
     const Instant start = loop_.now();
     wait(std::min(start + kSpillRetryPause, client_.deadline()));
     waited_ += loop_.now() - start;
-    if (chunks_taken_ != cache_.draft_memory.chunks_taken) waited_ = {};
+    if (chunks_taken_ != cache_.draft_memory.chunks_taken && !cache_.draft_memory.refusal) waited_ = {};
     chunks_taken_ = cache_.draft_memory.chunks_taken;
     if (waited_ < client_.timeout && loop_.now() < client_.finish_by) return {};
     waited_ = {};
@@ -331,7 +336,7 @@ class ChunkedDraft : public Draft {
     putting_[&piece] = {staging.get(), chunk};
     const Finally ended([&] { putting_.erase(&piece); });
     spills_changed_.notify_all();
-    if (const Result<void> sent = staging->put(chunk); !sent) {
+    if (const Result<void> sent = cache_.draft_memory.note(staging->put(chunk)); !sent) {
       spill_error_ = sent.error();
       spill_failed_at_ = loop_.now();
       return false;

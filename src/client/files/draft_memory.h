@@ -8,6 +8,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "client/files/hash_tree.h"
 #include "wick/threads.h"
@@ -64,8 +65,14 @@ class DraftMemory {
     if (full()) changed_.wait(deadline);
   }
   void wake() { changed_.notify_all(); }
+  template <typename Value>
+  Result<Value> note(Result<Value> sent) {
+    refusal = sent ? std::nullopt : std::optional(sent.error());
+    return sent;
+  }
 
-  uint64_t chunks_taken = 0;  // How many chunks the servers have taken, from all drafts.
+  uint64_t chunks_taken = 0;     // How many chunks the servers have taken, from all drafts.
+  std::optional<Error> refusal;  // Why the last thing that was sent did not reach two.
 
  private:
   size_t& used(Use use) { return used_[std::to_underlying(use)]; }

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kSegmentStep = 16 << 20;
 constexpr Duration kLongestPoll = 2s;
+constexpr Duration kPauseBetweenLooks = 100ms;
 // Together with the longest poll, this still lets a lost processor be reported within 15 s.
 constexpr Duration kSilenceMeansLoss = 10s;
 
@@ -47,6 +48,18 @@ Result<void> set_paused(const Client& client, const Capability& process, bool pa
   return {};
 }
 
+// A processor that has just died is still listed, and comes back with another port.
+Result<Capability> find_running(const Client& client, const std::function<Result<Capability>()>& find,
+                                Instant deadline) {
+  for (Loop& loop = client.session.loop();; loop.sleep_for(kPauseBetweenLooks)) {
+    const Capability found = WICK_TRY(find());
+    const auto answer =
+        object::info(client.session.kernel(), found, std::min(deadline, loop.now() + kLongestPoll));
+    if (answer || !is_outage(answer.error())) return found;
+    if (loop.now() + kPauseBetweenLooks >= deadline) return fail(answer.error());
+  }
+}
+
 }  // namespace
 
 Result<Capability> Processes::process_server(std::string_view processor) {
@@ -73,7 +86,8 @@ Result<Capability> Processes::spawn(std::string_view processor, const Command& c
     mapping.set_capability(segment.wire());
   }
   const Instant deadline = client_.deadline();
-  const Capability spawner = WICK_TRY(process_server(processor));
+  const Capability spawner =
+      WICK_TRY(find_running(client_, [&] { return process_server(processor); }, deadline));
   const auto made = server(client_).create_process(spawner, request, {deadline});
   if (made) return Capability::from_wire(made->capability());
   // The processor cannot tell a segment of its last start from another processor's.
@@ -154,7 +168,8 @@ Result<Capability> Processes::create_segment(std::string_view processor, uint64_
   request.set_run_pass(client_.login.run_pass.wire());
   request.set_size(size);
   const Instant deadline = client_.deadline();
-  const Capability spawner = WICK_TRY(process_server(processor));
+  const Capability spawner =
+      WICK_TRY(find_running(client_, [&] { return process_server(processor); }, deadline));
   return Capability::from_wire(
       WICK_TRY(server(client_).create_segment(spawner, request, {deadline})).capability());
 }

@@ -147,14 +147,15 @@ class LeasedService final : public UserService {
       tenure_.end();
       service.keep_generations_in(nullptr);
     });
-    Server server(session_.kernel(), key_,
-                  [this](Call& call, const Server::Proceed& run) { return guard(call, run); });
-    server.add(service);
-    server.listener().hang_up_on_close();
     if (Result<void> taken = tenure_.take(); !taken) {
       if (taken.error().code == Code::version_conflict) tell_gateway_of_replacement(session_.loop());
       return taken;
     }
+    // In a shared kernel the newest listener gets every call, so an instance that is refused must not listen.
+    Server server(session_.kernel(), key_,
+                  [this](Call& call, const Server::Proceed& run) { return guard(call, run); });
+    server.add(service);
+    server.listener().hang_up_on_close();
     {
       Threads keeper(session_.loop());
       keeper.spawn([this] { finish(fail(tenure_.keep())); });

@@ -178,6 +178,7 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
       route_.on_refused(*channel, result.error().elsewhere);
       return std::nullopt;
     case Code::busy:
+      busy_with_ = std::move(result.error().message);
       back_off();
       return std::nullopt;
     case Code::forgotten:
@@ -238,6 +239,7 @@ Result<Message> Transaction::give_up() {
   if (slow_server) {
     return fail(Code::timeout, fmt::format("the server at {} did not answer in time", slow_server->text()));
   }
+  if (!busy_with_.empty()) return fail(Code::timeout, busy_with_ + "; try again later");
   if (backoffs_ > 0)
     return fail(Code::timeout, "the server stayed too busy to take the call; try again later");
   if (options_.deadline <= started_) return fail(Code::timeout, "the time allowed for the call had passed");

@@ -62,6 +62,7 @@ class Transaction {
   std::optional<CallId> id_;
   // Why a copy that is no longer awaited may have run. Never set for a harmless call.
   std::string refusal_;  // Why the port's own server will not take the call for now.
+  std::string busy_with_;
   std::optional<Error> doubt_;
   unsigned backoffs_ = 0;
   Instant not_before_;
