@@ -6,7 +6,7 @@
 
 **Cause.** After a second's wait a call was told to try again, and went to the end of the line.
 
-**Fix.** Calls wait in order of arrival. The first one looks four times a second whether it or the port has been given up.
+**Fix.** Calls wait in order of arrival. Each looks four times a second whether it or the port has been given up. At first only the head of the line did, and the independent check of this fix filled the node's memory for requests with abandoned calls.
 
 **Cost.** Waiting calls keep their payloads in the node's memory, within the kernel's bound, as they do off the pool.
 

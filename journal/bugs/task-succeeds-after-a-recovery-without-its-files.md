@@ -6,7 +6,7 @@
 
 **Cause.** The new leader took over every attempt whose processor still ran.
 
-**Fix.** After a recovery that may have lost changes of any name group, the first leader ends every attempt as lost, whatever its processor reports.
+**Fix.** After a recovery that may have lost changes of any name group, the first leader ends every attempt as lost, whatever its processor reports. The independent check of this fix found the same in spawned processes, which now end as lost if any recovery came while they ran.
 
 **Cost.** Running tasks and services are retried or fail after such a recovery, even those that had saved nothing.
 

@@ -192,3 +192,14 @@ class RunningProcessors(ClusterTest):
         go_back(cluster)
         cluster.run("mkdir", "/go2")
         self.assertIn(b"went back to old data", cluster.run("wait", job, status=123, seconds=60).stderr)
+
+    def test_nor_does_a_spawned_process(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        copy_servers(cluster)
+        system = self.enterContext(wick.connect(cluster.dir))
+        process = system.spawn("p0", ["sh", "-c", "echo > saved; until [ -e go ]; do sleep 0.1; done"])
+        eventually(lambda: "saved" in cluster.text("ls", "/"))
+        go_back(cluster)
+        cluster.run("mkdir", "/go")
+        with self.assertRaisesRegex(wick.OutcomeUnknown, "were recovered"):
+            process.wait(60)

@@ -178,6 +178,19 @@ class PoolServices(test_gateway.WithPython):
             eventually(lambda: len(started()) > 32 + number)
         self.assertEqual(started()[32:], waiting)
 
+    def test_calls_that_are_given_up_behind_a_patient_one_leave_the_line(self):
+        job, service = self.start(LINE.replace('"all"', '"every"'))
+        threads = self.enterContext(ThreadPoolExecutor(40))
+        self.addCleanup(self.w.mkdir, "/software/every")
+        for _ in range(33):
+            threads.submit(self.w.call, service, 1, b"patient", timeout=300)
+        eventually(lambda: job.logs().count(b"patient") == 32)
+        # Together they are more than a node keeps of all requests.
+        for _ in range(18):
+            with self.assertRaises((wick.Error, wick.OutcomeUnknown)) as raised:
+                self.w.call(service, 1, bytes(64 << 20), timeout=1)
+            self.assertNotIn("too busy", str(raised.exception))
+
 
 class OneProcessor(test_gateway.WithPython):
     shape = {"processors": 1}

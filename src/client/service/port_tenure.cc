@@ -61,9 +61,9 @@ Error PortTenure::keep() {
     const Instant sent = loop.now();
     const auto state = locate_.renew(client_.login.run_pass, tenure_, {sent + kPortLease});
     awaits_handlers_ |= state && state->predecessor_finishing();
-    // A new leader has not heard from the predecessor yet.
-    if (state ? state->predecessor_finishing() : awaits_handlers_)
-      predecessor_ends_ = loop.now() + kPortLease;
+    // While the servers do not answer, the predecessor cannot say that it is finishing.
+    predecessor_ends_ += std::max<Duration>(loop.now() - sent - (state ? kPortRenewalPeriod : 0s), 0s);
+    if (state && state->predecessor_finishing()) predecessor_ends_ = loop.now() + kPortLease;
     if (state && (has_served_ || state->predecessors_gone() || loop.now() >= predecessor_ends_)) {
       has_served_ = true;
       generations_to_skip_ = state->generations_to_skip();

@@ -68,6 +68,7 @@ Result<Capability> Objects::spawn(const std::string& owner, const proto::Descrip
                             running.total));
   }
   std::shared_ptr<Process> process = WICK_TRY(prepare(descriptor, fence));
+  process->lose_at_recovery();
   start(next_object_, std::move(process));
   return hand_out(owner);
 }

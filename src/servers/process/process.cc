@@ -2,6 +2,7 @@
 
 #include "client/leases/passes.h"
 #include "client/leases/permits.h"
+#include "client/locate/locator.h"
 #include "client/names/last_known.h"
 #include "client/names/name_calls.h"
 #include "platform/clock_stops.h"
@@ -212,6 +213,8 @@ void Process::kill_at(Instant time) {
   if (!ending_) sandbox_->kill_at(time);
 }
 
+uint64_t Process::present_era() const { return client_.session.locator().known()->era(); }
+
 void Process::live() {
   Threads checking(loop_);
   checking.spawn([this] { check_directory(); });
@@ -350,6 +353,8 @@ std::string Process::judge_files(Ending& ending, Threads& last_pass) {
   Timer time_limit(loop_, [&] { kill(Ending::TIME_LIMIT, "its outputs waited past its time limit"); });
   const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
     if (!held.empty() && held_output() > 0) last_pass.join();
+    if (era_ && *era_ != present_era())
+      kill(Ending::LOST, "the servers were recovered while it ran, so what it saved may be missing");
     if (killed_ || terminated_) return false;
     found = check_outputs(held);
     if (found && !held.empty() && before_publishing_) ready = before_publishing_();

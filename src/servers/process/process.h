@@ -27,6 +27,8 @@ class Process {
   void before_publishing(std::function<Result<void>()> step) { before_publishing_ = std::move(step); }
   // Any ending but a success is shown only after `step`, which may block.
   void before_failing(std::function<void()> step) { before_failing_ = std::move(step); }
+  // No run service keeps track of it, to say whether a recovery has lost what it saved.
+  void lose_at_recovery() { era_ = present_era(); }
 
   const std::optional<proto::Ending>& ending() const { return ending_; }
   // Blocks until it has ended (true) or until the deadline (false).
@@ -62,6 +64,7 @@ class Process {
 
  private:
   void live();
+  uint64_t present_era() const;
   Result<void> pass_input_on(uint64_t offset, std::string_view data, bool last);
   void wait_out_grace();
   void give_up_reader();
@@ -93,6 +96,7 @@ class Process {
   OutputLog out_{order_.whole_output};
   OutputLog err_{order_.whole_output};
   Instant input_heard_ = born_;
+  std::optional<uint64_t> era_;
   uint64_t input_taken_ = 0;
   uint64_t turns_ = 0;
   uint64_t last_turn_ = 0;

@@ -8,7 +8,7 @@ namespace wick::process {
 namespace {
 
 constexpr size_t kMaxHandlers = 64;
-// The first call in line looks this often whether it, or the port, has been given up.
+// A call in line looks this often whether it, or the port, has been given up.
 constexpr Duration kLookEvery = 250ms;
 
 // The clock that the job shares with the node.
@@ -29,7 +29,11 @@ Result<void> RelayedService::add_handler(GatewayStream& stream) {
 
 void RelayedService::release(GatewayStream handler) {
   idle_.push_back(std::move(handler));
-  freed_.notify_one();
+  wake_first();
+}
+
+void RelayedService::wake_first() {
+  if (!line_.empty()) line_.front().notify_one();
 }
 
 // During any wait the call or its caller may have been given up, or the capability revoked.
@@ -43,11 +47,13 @@ Result<Duration> RelayedService::latest_start(Call& call) {
 }
 
 Result<GatewayStream> RelayedService::take_handler(Call& call) {
-  const Semaphore::Held first = line_.acquire();
-  while (idle_.empty()) {
-    WICK_TRY(latest_start(call));
-    freed_.wait_for([&] { return !idle_.empty(); }, loop_.now() + kLookEvery);
-  }
+  const auto place = line_.emplace(line_.end(), loop_);
+  const Finally leave([&] {
+    line_.erase(place);
+    wake_first();
+  });
+  const auto has_turn = [&] { return place == line_.begin() && !idle_.empty(); };
+  while (!place->wait_for(has_turn, loop_.now() + kLookEvery)) WICK_TRY(latest_start(call));
   GatewayStream handler = std::move(idle_.front());
   idle_.pop_front();
   return handler;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "client/service/gateway_stream.h"
 #include "wick/user_service.h"
@@ -11,8 +12,7 @@ namespace wick::process {
 
 class RelayedService final : public Service {
  public:
-  RelayedService(Loop& loop, UserService& host)
-      : Service(host.mint()), loop_(loop), host_(host), freed_(loop) {}
+  RelayedService(Loop& loop, UserService& host) : Service(host.mint()), loop_(loop), host_(host) {}
 
   uint16_t number() const override { return 0; }
   // Takes the stream, unless it fails.
@@ -24,13 +24,13 @@ class RelayedService final : public Service {
   Result<Duration> latest_start(Call& call);
   Result<GatewayStream> take_handler(Call& call);
   void release(GatewayStream handler);
+  void wake_first();
 
   Loop& loop_;
   UserService& host_;
   std::deque<GatewayStream> idle_;
   size_t at_work_ = 0;
-  Signal freed_;
-  Semaphore line_{loop_, 1};  // Calls take handlers in order of arrival.
+  std::list<Signal> line_;  // Calls take handlers in order of arrival.
 };
 
 }  // namespace wick::process
