@@ -16,9 +16,10 @@ of the bytes, but not of the files.
 | The log's inode number and birth time | A copy over the existing files keeps both |
 | A file that is written once, with its change time noted elsewhere | `rsync` skips a file that has not changed |
 | The time of each write inside the witness files | A power cut can save the inode without the bytes |
-| **An empty file whose modification time is 20 ms ahead of its change time, renewed each second** | Chosen. No program can set a change time, and one inode holds both |
+| **A file whose modification time is 20 ms ahead of its change time, renewed each second** | Chosen. No program can set a change time, and one inode holds both |
 
 The first plan was to raise the known progress above a copy's. That would have made the right disk look old after a start on the copy.
+The stamp was empty at first, and the independent check of this fix got past it with `rsync --checksum`. It now holds the time. A backup from an earlier release has no stamp, and is not recognised.
 A baton in memory overrules the stamp, since it shows that the log is the last one. So data can move to another disk of the same machine.
 A `chown -R` of a stopped server, with a reboot, makes it count as a copy. That costs a wait, and no data.
 

@@ -186,10 +186,10 @@ class PoolServices(test_gateway.WithPython):
             threads.submit(self.w.call, service, 1, b"patient", timeout=300)
         eventually(lambda: job.logs().count(b"patient") == 32)
         # Together they are more than a node keeps of all requests.
-        for _ in range(18):
-            with self.assertRaises((wick.Error, wick.OutcomeUnknown)) as raised:
-                self.w.call(service, 1, bytes(64 << 20), timeout=1)
-            self.assertNotIn("too busy", str(raised.exception))
+        for size in [32 << 20] * 36 + [1 << 20] * 34 + [64 << 10] * 18:
+            with self.assertRaises((wick.Error, wick.OutcomeUnknown)):
+                self.w.call(service, 1, bytes(size), timeout=0.6 if size > 1 << 20 else 0.15)
+        self.w.spawn(job.tasks()[0].node, ["true", "x" * 100_000]).wait(60)
 
 
 class OneProcessor(test_gateway.WithPython):

@@ -47,6 +47,10 @@ class RestoredFolders(ClusterTest):
             self.assert_waits(cluster)
             cluster.run("down")
 
+    def test_so_do_those_of_a_restore_that_goes_by_content(self) -> None:
+        self.assert_waits(self.restore('rm -r "$1"/nodes/s?/data/replica/store; cd "$0"; find -type f | '
+                                       'while read f; do cmp -s $f "$1"/$f || cp --parents $f "$1"; done'))
+
     def test_the_latest_data_may_move_to_another_disk_of_the_same_machine(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("mkdir", "/kept")

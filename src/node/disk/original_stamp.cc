@@ -26,6 +26,8 @@ bool is_ahead(const struct stat& status) { return since_epoch(status.st_mtim) > 
 Result<void> set_ahead(const Path& path) {
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, DEFFILEMODE));
   Duration now = std::chrono::system_clock::now().time_since_epoch();
+  // Some programs restore only the files whose bytes differ.
+  std::ignore = ::pwrite(file.get(), &now, sizeof now, 0);
   for (Duration lead = kLeastLead; lead <= kMostLead; lead *= 2) {
     const std::array times{timespec{0, UTIME_OMIT}, timespec{(now + lead) / 1s, (now + lead) % 1s / 1ns}};
     struct stat status{};

@@ -145,7 +145,13 @@ Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span
     sound_voters += votes && copy->trusted() && !heir->is_behind() ? 1 : 0;
     HoldingsQuery query;
     *query.add_sought() = copy->committed();
-    if (std::ranges::count(WICK_TRY(ask(source.record, query, deadline)).found(), true) == 0) {
+    Holdings now = WICK_TRY(ask(source.record, query, deadline));
+    // It has left the group, and dropped its copy, since it was surveyed.
+    if (end_of(copy_of(now, group)) < end_of(newest)) {
+      servers_[source.record.id()].holdings = std::move(now);
+      return plan_group(group, heirs, deadline);
+    }
+    if (std::ranges::count(now.found(), true) == 0) {
       return fail(
           Code::version_conflict,
           fmt::format("{} and {} have different histories of {}, so nothing was changed; name only the "
