@@ -44,3 +44,12 @@ before it, with 10 s for clocks. A time in the future is forgiven too, or a cloc
 - **A power cut of one server of three while another is down.** A and B must go on without C, and B and C without A. After the second, let B go back to a snapshot and C die: A and B then see just
   what they would if C had died first and B had lost power. Dropping a dead C from the voters would let A vouch for B, but A and C could then not go on once B died and C returned, which they do today.
   So one of those stalls must stay, unless a fourth machine keeps state, and five servers are that.
+
+The independent check of this fix accepted only part of that, and its points are still to be tried.
+
+| Argument | What it overlooks |
+| --- | --- |
+| Snapshots | It holds in general, but some machines have a generation id or a TPM counter |
+| Partition | `wick recover` may reach a server that it leaves out, and tells it nothing |
+| Trial | A copy now needs `wick recover`, where the operator could call it a trial, and its points could be sealed apart |
+| Power cut | The stall could be bounded. B could promise A not to go on without it for some time, and A could then vouch for shorter power cuts |

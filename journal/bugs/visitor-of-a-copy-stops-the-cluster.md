@@ -10,4 +10,4 @@
 
 **Cost.** One key for each election, behind a gate.
 
-**Test.** `test_it_stops_nobody_else_in_a_cluster_that_ran_meanwhile_and_has_restarted_since` in `tests/system/test_trial_copy.py`. It replaces an expected failure whose cluster was down during the visit, which is exactly a real restore, and which the test before it requires to stop.
+**Test.** `test_it_stops_nobody_else_in_a_cluster_that_ran_meanwhile_and_has_restarted_since` in `tests/system/test_trial_copy.py`. `test_it_stops_nobody_else`, whose cluster was down during the visit, is still expected to fail.

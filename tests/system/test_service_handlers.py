@@ -93,8 +93,14 @@ class Handlers(ClusterTest):
         eventually(waiting.running)
         self.w.info(self.capability)
         self.serve(lambda *call: b"new", w)
-        self.assertEqual(waiting.result(), b"new")
+
+        def refusal() -> str:
+            with self.assertRaises((wick.Error, wick.OutcomeUnknown)) as raised:
+                self.w.call(self.capability, 0, timeout=1)
+            return str(raised.exception)
+        eventually(lambda: "waits for the handlers of its earlier instance" in refusal())
         self.go.set()
+        self.assertEqual(waiting.result(), b"new")
         self.assertEqual([call.result() for call in self.occupants], [b"old"] * HANDLERS)
         self.assertEqual(old.exception().code, "version_conflict")
         self.assertEqual(self.w.call(self.capability, 0), b"new")

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import unittest
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 from test_accepting_old_data import FOUNDERS
 
 import wick
@@ -92,3 +92,10 @@ class TrialCopy(ClusterTest):
             self.real.run("fault", *fault)
             eventually(lambda: "has seen changes" in laptop.error("ls", "/", "--timeout", 2))
             self.real.run("mkdir", f"/served-after-{fault[0]}")
+
+    @known_bug("a machine that has been to a copy stops a cluster that was down meanwhile")
+    def test_it_stops_nobody_else(self) -> None:
+        laptop = self.visit_the_copy()
+        self.real.run("up")
+        laptop.error("ls", "/", "--timeout", 2)
+        self.real.run("mkdir", "/served", "--timeout", 2)

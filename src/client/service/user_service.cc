@@ -228,9 +228,10 @@ class LeasedService final : public UserService {
     const Finally done([&] {
       if (--calls_ == 0 && outcome_) progress_.notify_all();
     });
-    if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
-      if (outcome_ || !tenure_.awaits_handlers()) return fail(Code::not_here);
+    if (!outcome_ && tenure_.awaits_handlers())
       return fail(Code::busy, "the service waits for the handlers of its earlier instance to end");
+    if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
+      return fail(Code::not_here);
     }
     const Result<Instant> admitted = start_by(call);
     if (!tenure_.held()) return fail(Code::not_here);
