@@ -218,6 +218,25 @@ TEST(HalfLostMoves, ItStaysAwayThoughTheGroupThatItLeftGoesBack) {
   if (is_back) GTEST_SKIP() << "expected failure: a group that has lost a link's end gives it a spare name";
 }
 
+TEST(HalfLostMoves, ASymlinkIsShelteredThoughItWasRemovedAndRestored) {
+  bool is_lost = false;
+  with_scene(
+      [&](Scene& scene, NameSpace& names) {
+        const std::string stays = scene.folder(false) + "/current";
+        const std::string back = scene.folder(true) + "/current";
+        must(names.symlink(names.at(stays), "v12"));
+        scene.begin_to_lose();
+        scene.move(stays, back);
+        must(names.unlink(names.at(back)));
+        must(names.restore(names.at(back)));
+        names.client().session.loop().sleep_for(1min);
+        scene.recover();
+        is_lost = scene.leaves().empty();
+      },
+      1, {.retention = 10s});
+  if (is_lost) GTEST_SKIP() << "expected failure: a restored symlink is a new entry, which has no copy";
+}
+
 TEST(HalfLostMoves, HardLinksInASealedFolderAreCountedToo) {
   with_scene([](Scene& scene, NameSpace& names) {
     const std::string stays = scene.folder(false);

@@ -1,5 +1,6 @@
 """Commands and Python calls that make several changes to jobs or to the pool, cut off at each step."""
 
+from cluster import known_bug
 from cuts import NETWORK, CutTest
 
 import wick
@@ -42,6 +43,19 @@ class Wrangling(CutTest):
             return ["destroy", *self.made[name]]
 
         self.cut_everywhere(prepare, self.exist, cuts=NETWORK)
+
+    @known_bug("a revocation that is cut off can lose a segment's new capability")
+    def test_revoking_a_segment_by_its_name(self):
+        def prepare(name):
+            self.made[name] = [str(self.w.create_segment(8))]
+            self.w.link(f"/{name}", self.made[name][0])
+            return ["cap", "revoke", f"/{name}"]
+
+        def look(name):
+            self.made[name][1:] = [str(self.w.lookup(f"/{name}").capability)]
+            return self.exist(name)
+
+        self.cut_everywhere(prepare, look, cuts=["dead"])
 
     def test_retry_with_dependants(self):
         def prepare(name):
