@@ -1,6 +1,7 @@
 """Removing a link to a directory through a mount does not leave that directory emptied."""
 
 import os
+import shutil
 import time
 import unittest
 
@@ -65,6 +66,32 @@ class Links(MountTest):
         before = shell(LOOK, self.b)
         shell("rm $(find shot/assets -name a -path '*/1/*') || :", self.a)
         self.assertEqual(shell(LOOK, self.b), before)
+
+    @known_bug("names that a walk has found behind a link are removed if they pass a filter")
+    def test_or_a_filter_does(self):
+        before = shell("find assets", self.b)
+        shell("find shot | sort -r | xargs rm -d || :", self.a)
+        self.assertEqual(shell("find assets", self.b), before)
+
+    @known_bug("a walk may rename the files behind a link away")
+    def test_or_the_program_removes_by_renaming(self):
+        before = shell("find assets", self.b)
+        shell("mkdir empty; rsync -r --delete --backup --backup-dir=../old empty/ shot || :", self.a)
+        self.assertEqual(shell("find assets", self.b), before)
+
+    @known_bug("a hand-written remover that is given a link takes its top folder's files")
+    def test_or_it_has_only_glanced_at_the_link(self):
+        Holder(self, self.a)("for name in sorted(os.listdir('shot/assets'))[::-1]: "
+                             "os.remove('shot/assets/' + name)")
+        self.assertEqual(sorted(os.listdir(self.b / "assets")), ["1", "a", "s", "z"])
+
+    def test_or_another_machine_adds_a_name_meanwhile(self):
+        link = self.a / "shot/assets"
+        for name in sorted(os.listdir(link)):
+            self.assertRaises(PermissionError, shutil.rmtree if name == "1" else os.unlink, link / name)
+            (self.b / "assets/new").touch()
+        link.rmdir()
+        self.assertEqual(sorted(os.listdir(self.b / "assets")), ["1", "a", "new", "s", "z"])
 
     def test_ordinary_work_there_may_remove(self):
         script = """cp -r assets/1 shot/assets/copy; ls -lR shot > /dev/null; touch shot/assets/{x,y}.o
