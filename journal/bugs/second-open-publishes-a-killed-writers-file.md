@@ -11,7 +11,7 @@ earlier close for finished.
 **Fix.** A truncation by a process that has opened the file again is a part of its draft. A writer that is exiting still counts as having the file
 open.
 
-**Cost.** None.
+**Cost.** Such a truncation, to any size, appears only at that process's last close or `fsync`, as its writes do.
 
 **Test.** `test_nor_does_its_own_second_open` in `tests/system/open_files.py`, and `test_a_dying_writer_has_not_closed_its_file` in
 `tests/system/test_mount_hidden_ends.py`.
