@@ -8,6 +8,8 @@
 
 **Fix.** Its room is kept during the pause.
 
+**Wrong guess.** The first fix never took effect, since it asked whether the task was ready before that had been decided. Its test left cores to spare, and passed without it.
+
 **Cost.** Those cores idle for up to 32 s at a time.
 
 **Test.** `BesideServices.NorDoesOneThatPausesNowAndThen` in tests/run.

@@ -27,16 +27,17 @@ TEST(BesideServices, ALargeJobWaitsForAProcessorThatCanEmpty) {
   });
 }
 
-bool large_job_runs_beside_a_service_that_lasts(const std::vector<Duration>& lives) {
+bool large_job_runs_beside_a_service_that_lasts(const std::vector<Duration>& lives, uint32_t task_cores = 1,
+                                                Duration patience = 130s) {
   bool ran = false;
   Studio::test({.processors = 2, .slots = 4}, [&](Studio& studio) {
     const auto uneven = [&](Execution& run) { return run.exit_after(1min + studio.random(1min)); };
-    submit(studio, uneven, 1, {.frames = "1-1000"});
+    submit(studio, uneven, task_cores, {.frames = "1-1000"});
     const auto live = [&](Execution& run) { return run.exit_after(lives[run.attempt % lives.size()]); };
     submit(studio, live, 2, {.service = true});
     studio.sleep(1s);
     const Capability large = submit(studio, lasting(1s), 7, {.priority = 10});
-    ran = studio.jobs().result(large, studio.now() + 130s).has_value();
+    ran = studio.jobs().result(large, studio.now() + patience).has_value();
   });
   return ran;
 }
@@ -49,8 +50,9 @@ TEST(BesideServices, NorDoesOneThatLastsALittleLonger) {
   EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts({12s}));
 }
 
+// The service must first wait for a task to end, and then the job for a processor to empty.
 TEST(BesideServices, NorDoesOneThatPausesNowAndThen) {
-  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts({12s, 1s, 1s, 1s, 1s}));
+  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts({12s, 1s}, 2, 5min));
 }
 
 TEST(BesideServices, NoProcessorIsLeftToEmptyForOneThatHasNoPlace) {

@@ -195,8 +195,7 @@ void Attempts::leave(Placement& attempt) {
   }
   // Were its room taken during its pause, a service would go to the processor that is being emptied for
   // another.
-  if (job.record.service() && job.tasks.has_ready() && loop_.now() < job.not_before &&
-      !scheduler_.is_emptying(attempt.processor()))
+  if (job.record.service() && loop_.now() < job.not_before && !scheduler_.is_emptying(attempt.processor()))
     pool_.promise(job.id(), {attempt.processor(), attempt.need, attempt.job});
   forget_victim(attempt.epoch());
   job.running.erase(attempt.task());
