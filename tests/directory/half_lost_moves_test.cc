@@ -219,7 +219,6 @@ TEST(HalfLostMoves, ItStaysAwayThoughTheGroupThatItLeftGoesBack) {
 }
 
 TEST(HalfLostMoves, ASymlinkIsShelteredThoughItWasRemovedAndRestored) {
-  bool is_lost = false;
   with_scene(
       [&](Scene& scene, NameSpace& names) {
         const std::string stays = scene.folder(false) + "/current";
@@ -231,10 +230,9 @@ TEST(HalfLostMoves, ASymlinkIsShelteredThoughItWasRemovedAndRestored) {
         must(names.restore(names.at(back)));
         names.client().session.loop().sleep_for(1min);
         scene.recover();
-        is_lost = scene.leaves().empty();
+        EXPECT_EQ(scene.leaves().size(), 1);
       },
       1, {.retention = 10s});
-  if (is_lost) GTEST_SKIP() << "expected failure: a restored symlink is a new entry, which has no copy";
 }
 
 TEST(HalfLostMoves, HardLinksInASealedFolderAreCountedToo) {

@@ -48,6 +48,16 @@ void note_handover(Transaction& transaction, const stored::Step& step) {
   }
 }
 
+void inherit_handovers(Transaction& transaction, const stored::Step& step) {
+  const stored::Entry& entry = step.put().entry();
+  if (entry.handover() == 0) return;
+  const std::string key = key::history(step.object(), step.name(), entry.version());
+  auto past = get_record<stored::PastEntry>(transaction, key);
+  if (!past || past->entry().handover() != entry.handover()) return;
+  past->mutable_entry()->clear_handover();
+  transaction.put(key, past->SerializeAsString());
+}
+
 Result<void> end_handovers(NameGroup& names, const proto::Handovers& handovers) {
   if (handovers.ids().empty()) return {};
   return names.for_each_group([&](GroupId group) -> Result<void> {

@@ -15,6 +15,8 @@ uint64_t handover_of(const stored::Entry& entry);
 
 // For the machine, just before it performs a step that another group has decided on.
 void note_handover(Transaction& transaction, const stored::Step& step);
+// For a step that puts an entry. A restored one takes its copies over from its history.
+void inherit_handovers(Transaction& transaction, const stored::Step& step);
 
 // In every group, and in this one.
 Result<void> end_handovers(NameGroup& names, const proto::Handovers& handovers);

@@ -443,7 +443,6 @@ Result<void> Planner::restore(const NameEdit& edit) {
   }
   Step::Put& put = add_put_of_stored(edit, kind_of(entry));
   *put.mutable_entry() = entry;
-  put.mutable_entry()->clear_handover();
   if (entry.home()) plan_.steps.back().set_if_version(0);
   // A later version may have taken the old serial to another name, and two files must not share one.
   if (kind_of(entry) == EntryKind::file || kind_of(entry) == EntryKind::symlink) {

@@ -12,6 +12,7 @@
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/claims/intents.h"
 #include "servers/directory/floors.h"
+#include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/moved_files.h"
@@ -357,6 +358,7 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
     return {};
   }
   remember_save(transaction_, step);
+  inherit_handovers(transaction_, step);
   const bool is_back = format_ >= kFirstFormatWithMarks &&
                        brings_outdated_file_back(transaction_, step, directory, subject.entry);
   entry.set_outdated(is_back || clear_marks(transaction_, step, directory, was_outdated));
