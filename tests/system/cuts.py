@@ -32,13 +32,13 @@ except wick.Error as error:
 class CutTest(ClusterTest):
     """A command is a list of words for `wick`, or a Python expression with the connection `w`."""
 
-    def attempt(self, command, timeout=120, wrapper=(), stdout=subprocess.PIPE):
+    def attempt(self, command, timeout=30, wrapper=(), stdout=subprocess.PIPE):
         if isinstance(command, str):
             words = [sys.executable, "-c", PYTHON, command, timeout]
         else:
             words = [WICK, "--json", *command, "--timeout", timeout]
         return subprocess.run([*wrapper, *map(str, words)], cwd=self.cluster.scratch, stdout=stdout,
-                              stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, timeout=240, check=False,
+                              stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, timeout=120, check=False,
                               env={**self.cluster.env, "ASAN_OPTIONS": "detect_leaks=0"})
 
     def cut(self, how, count, command):
@@ -50,7 +50,7 @@ class CutTest(ClusterTest):
         trace = ["strace", "-fqo", "/dev/null", "-e", f"inject={CUTS[how]}:when={count}+"]
         if command[0] in ("up", "cluster", "join") and "--no-start" not in command:
             trace += ["--detach-on=execve"]  # The nodes that it starts go on.
-        ended = self.attempt(command, 0.5 + count / 20 if how in ("mute", "deaf") else 120, trace)
+        ended = self.attempt(command, 0.5 + count / 20 if how in ("mute", "deaf") else 30, trace)
         self.assertIn(ended.returncode, (0, 1, 123, -signal.SIGKILL), ended.stderr)
         if ended.returncode == 1 and json.loads(ended.stdout)["error"] != "incomplete":
             return "nothing"
@@ -89,4 +89,6 @@ class CutTest(ClusterTest):
                     if "all" in last:
                         break
                     self.assertLess(first, 1000)
-        self.assertIn(earliest, claims, "no cut came early enough")
+        # Only a death is sure to leave it unfinished. A busy machine may time out before any other cut.
+        is_killed = bool({"dead", "crash"} & set(cuts))
+        self.assertGreaterEqual(claims, {earliest, "some", "all"} if is_killed else {earliest, "all"})
