@@ -11,6 +11,7 @@ Holding back every file would have lost checkpoints.
 
 **Wrong guess.** At first that held back synced files too. An independent check showed that SQLite then lost a table, since the removal of its log went through.
 Files that were opened after an ignored signal were held back too, until a loop of `gzip` left neither name. Those stay open, as do stages that also read a file.
+So do those that catch the signal, since a worker that finished its item lost both names too.
 
 **Cost.** The signal waits for one search of the job's descriptors.
 

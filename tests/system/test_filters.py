@@ -107,16 +107,20 @@ class Filters(MountTest):
         self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
 
     def test_a_stage_that_outlives_the_signal_publishes_no_half_file(self):
-        ready = "read line; echo"
-        for stage in (f"trap '' TERM; {{ echo half >&3; {ready}; cat; }} 3> out",
-                      f"trap : TERM; {{ echo half >&3; {ready}; cat; }} 3> out; echo saved > checkpoint"):
-            (self.a / "out").write_text("old")
-            run = self.start(f"(echo a; echo b; sleep 600) | ({stage})")
-            run.terminate()
-            self.assertNotEqual(run.wait(), 0)
-            self.assertEqual((self.a / "out").read_text(), "old", stage)
+        (self.a / "out").write_text("old")
+        run = self.start("(echo a; echo b; sleep 600) | "
+                         "(trap '' TERM; { echo half >&3; read line; echo; cat; } 3> out)")
+        run.terminate()
+        self.assertNotEqual(run.wait(), 0)
+        self.assertEqual((self.a / "out").read_text(), "old")
         self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/out"))
-        self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
+
+    def test_one_that_catches_it_may_finish_its_file(self):
+        run = self.start("(echo a; sleep 600) | "
+                         "(trap : TERM; { echo a >&3; read line; echo; read line; echo b >&3; } 3> out)")
+        run.terminate()
+        run.wait()
+        self.assertEqual((self.a / "out").read_text(), "a\nb\n")
 
     @known_bug("a file that a stage opens after the signal cannot be told from a checkpoint")
     def test_nor_if_it_opens_the_file_afterwards(self):

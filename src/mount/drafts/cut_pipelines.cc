@@ -49,6 +49,8 @@ std::set<pid_t> later_stages(const ProcFolder& proc, int signal) {
   }
   // A loop's `gzip FILE` has only inherited the pipe, and will remove its source.
   std::erase_if(stages, [&](pid_t each) { return file_readers.contains(each); });
+  // One that catches the signal knows of it, and may be finishing its last item.
+  std::erase_if(stages, [&](pid_t each) { return has_signal(proc.read(each, "status"), "SigCgt", signal); });
   return stages;
 }
 

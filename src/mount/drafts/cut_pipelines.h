@@ -1,4 +1,4 @@
-// A signal that ends a job ends the inputs of its pipelines' later stages. One that outlives the signal takes
+// A signal that ends a job ends the inputs of its pipelines' later stages. One that ignores the signal takes
 // that for the end of its work, and closes half a file. So the job's outcome decides about such a stage's
 // files.
 //
