@@ -250,6 +250,79 @@ TEST_F(Rules, ALostAttemptPublishesNothingLater) {
   expect_last_breaks(kNames, "published");
 }
 
+// There are three servers. Faults hold from 10 s to 30 s, and calls fail at 25 s.
+class Excuses : public Rules {
+ protected:
+  Event& fault(const std::string& what, const std::string& nodes) {
+    return timed(add({.subject = what, .other = nodes, .value = 3, .version = 2}), 10, 30);
+  }
+  Event& failure(Kind kind, Code code = Code::timeout, const std::string& client = "w0.user") {
+    return timed(add({.kind = kind, .client = client, .subject = "it", .timeout = 10 * kSecond}, code), 15,
+                 25);
+  }
+  static Event& timed(Event& event, int64_t began, int64_t ended) {
+    event.began = began * kSecond;
+    event.ended = ended * kSecond;
+    return event;
+  }
+  void expect_no_excuse() { expect_last_breaks(kCalls, "no fault took"); }
+};
+
+TEST_F(Excuses, OneServerAndOtherMachinesAreNone) {
+  fault("kill", "s0");
+  fault("pause", "p0");
+  fault("partition", "s0,w1");
+  fault("clock jump", "s1");
+  for (const Kind kind : {Kind::put, Kind::lookup, Kind::move_directory, Kind::save, Kind::read, Kind::use,
+                          Kind::revoke, Kind::call, Kind::submit, Kind::output}) {
+    for (const Code code : {Code::timeout, Code::unavailable, kUnknown}) {
+      failure(kind, code);
+      expect_no_excuse();
+    }
+  }
+}
+
+TEST_F(Excuses, AMajorityIsOneUntilFiveSecondsLater) {
+  fault("kill", "s0");
+  fault("pause", "s1");
+  timed(failure(Kind::lookup), 24, 34);
+  timed(failure(Kind::lookup), 26, 36);
+  expect_no_excuse();
+  timed(failure(Kind::lookup), 0, 9);
+  expect_no_excuse();
+  failure(Kind::save, Code::no_space);
+  expect_no_excuse();
+}
+
+TEST_F(Excuses, APartitionIsOneOnlyForTheMinority) {
+  fault("partition", "s0,s1,w1");
+  failure(Kind::lookup);
+  failure(Kind::lookup, Code::timeout, "w1.user");
+  expect_no_excuse();
+}
+
+TEST_F(Excuses, AShortTimeoutIsOneOnlyOnceItHasPassed) {
+  timed(failure(Kind::lookup), 1, 4).timeout = 3 * kSecond;
+  timed(failure(Kind::lookup), 1, 2).timeout = 3 * kSecond;
+  expect_no_excuse();
+}
+
+TEST_F(Excuses, AServiceNeedsItsOwnMachine) {
+  add({Kind::fault, "w2", kServiceMove, "it"});
+  fault("partition", "w2");
+  failure(Kind::call);
+  failure(Kind::call).subject = "another";
+  expect_no_excuse();
+}
+
+TEST_F(Excuses, AJobNeedsItsOwnProcessor) {
+  job(Kind::submit, 0);
+  fault("kill", "p0");
+  for (const char* processor : {"p0", "p1"})
+    timed(add({.kind = Kind::result, .subject = "j", .other = processor, .value = kShouldSucceed}), 40, 40);
+  expect_no_excuse();
+}
+
 TEST_F(Rules, AFailedAuditBreaksItsPromise) {
   add({.kind = Kind::audit, .subject = "fsck", .value = 3}, Code::corrupt);
   expect_last_breaks(kNames, "audit");

@@ -49,6 +49,7 @@ class SimTestbed final : public Testbed {
  public:
   SimTestbed(SimCluster& cluster, uint64_t seed) : cluster_(cluster), random_(~seed) {
     cluster.commands()["job"] = [this](process::FakeProcess& process) { return run_job(process); };
+    for (const std::string& server : cluster.names(Role::server)) give_witnesses(server);
   }
 
   Loop& loop() override { return cluster_.loop(); }
@@ -81,6 +82,8 @@ class SimTestbed final : public Testbed {
         break;
       case Act::cut_power:
         machine.lose_power();
+        cluster_.witness(node).found = saved_[node];
+        cluster_.witness(node).batons.clear();
         break;
       case Act::start:
         cluster_.start(node);
@@ -129,6 +132,7 @@ class SimTestbed final : public Testbed {
     const auto session = WICK_TRY(Session::open(loop(), cluster_.address(), {.pass = login().file_pass}));
     const Client admin{*session, login(), 1min};
     WICK_TRY(WICK_TRY(Admin::of(admin)).add_server(cluster_.config(name).server_record()));
+    give_witnesses(name);
     cluster_.start(name);
     return {};
   }
@@ -163,6 +167,18 @@ class SimTestbed final : public Testbed {
   }
 
  private:
+  void give_witnesses(const std::string& server) {
+    WitnessRecord& record = cluster_.witness(server);
+    record.note = [&record](const Witnessed& witnessed, const std::string& batons) {
+      record.found = witnessed;
+      record.batons = batons;
+    };
+    record.save = [&saved = saved_[server]](const Witnessed& witnessed) {
+      saved = witnessed;
+      return Result<void>();
+    };
+  }
+
   int run_job(process::FakeProcess& process) {
     const std::string& name = process.plan().arguments(1);
     const std::string attempt = process.variable("WICK_ATTEMPT");
@@ -183,6 +199,7 @@ class SimTestbed final : public Testbed {
   SimCluster& cluster_;
   Random random_;
   Witness witness_;
+  std::map<std::string, Witnessed> saved_;  // What each server's witness keeps through a power cut.
 };
 
 }  // namespace

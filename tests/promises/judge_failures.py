@@ -43,8 +43,9 @@ def takes_servers(servers: set[str], fault: Event, call: Event) -> bool:
 
 def needs_quick_answers(call: Event) -> bool:
     """Once one of its calls has timed out, a mount waits only a second. The benchmark never waits long."""
-    return (call["end"] - call["start"] > REACH_SECONDS or os.strerror(errno.EIO) in call.get("said", "")
-            or on_processors(call) or call["op"] in {*UNDER_LEASES, "peak_call"})
+    by_a_mount = any(os.strerror(number) in call.get("said", "") for number in (errno.EIO, errno.ETIMEDOUT))
+    return (call["end"] - call["start"] > REACH_SECONDS or by_a_mount or on_processors(call)
+            or call["op"] in {*UNDER_LEASES, "peak_call"})
 
 
 def is_server(name: str) -> bool:

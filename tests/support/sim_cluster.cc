@@ -122,8 +122,8 @@ void SimCluster::live(Member& member) {
   Loop& loop = member.machine->loop();
   const auto start_role = [&]() -> Result<std::unique_ptr<Node>> {
     if (member.config.role == Role::server)
-      return ServerNode::start(loop, sim::loop_sets(loop), member.machine->disk(), member.config, {},
-                               member.disks);
+      return ServerNode::start(loop, sim::loop_sets(loop), member.machine->disk(), member.config,
+                               member.witness, member.disks);
     if (member.config.role == Role::processor) {
       return ProcessorNode::start(loop, process::make_fake_sandboxes(loop, commands_), member.config);
     }

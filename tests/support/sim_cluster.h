@@ -61,6 +61,8 @@ class SimCluster {
   // Changes take effect when the node next starts.
   NodeConfig& config(const std::string& name) { return members_.at(name).config; }
   DiskSource& disks(const std::string& name) { return members_.at(name).disks; }
+  // What the server finds at its next start. By default it has no witnesses on its machine, and no baton.
+  WitnessRecord& witness(const std::string& name) { return members_.at(name).witness; }
   // Null while it is dead or starting.
   Node* node(const std::string& name) { return members_.at(name).node; }
   ServerNode* server(const std::string& name) { return dynamic_cast<ServerNode*>(node(name)); }
@@ -99,6 +101,7 @@ class SimCluster {
     sim::Machine* machine = nullptr;
     NodeConfig config;
     DiskSource disks;
+    WitnessRecord witness;
     bool running = false;
     Node* node = nullptr;
   };

@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(Stage& stage, ServiceWorkload& services, CrashClien
       crash_clients_(std::move(crash_clients)),
       servers_(testbed_.nodes(Role::server)),
       most_servers_(std::min<size_t>(servers_.size() + kMostAddedServers, kMostLocalServers)),
+      majority_(servers_.size() < 5 ? 2 : 3),
       spoiled_(stage.pick(servers_)) {}
 
 bool FaultInjector::run(Duration duration, uint32_t most_rests) {
@@ -51,6 +52,24 @@ bool FaultInjector::run(Duration duration, uint32_t most_rests) {
   return true;
 }
 
+bool FaultInjector::hold_bearable_faults() {
+  const Nodes server{stage_.pick(servers_)};
+  const Nodes processors = testbed_.nodes(Role::processor);
+  Threads faults(testbed_.loop());
+  faults.spawn([&] {
+    const uint64_t way = stage_.random.below(3);
+    if (way == 0) return split(server, 0, kLongFault);
+    way == 1 ? interrupt("kill", server, Act::kill, Act::start, kLongFault)
+             : interrupt("pause", server, Act::pause, Act::resume, kLongFault);
+  });
+  if (!processors.empty())
+    faults.spawn([&] { interrupt("kill", {stage_.pick(processors)}, Act::kill, Act::start, kLongFault); });
+  testbed_.loop().sleep_for(stage_.time_below(2s));
+  services_.move_and_follow();
+  faults.join();
+  return await_wholeness();
+}
+
 bool FaultInjector::await(Promise promise, const std::string& what,
                           const std::function<std::string()>& trouble) {
   Loop& loop = testbed_.loop();
@@ -64,7 +83,7 @@ bool FaultInjector::await(Promise promise, const std::string& what,
 }
 
 bool FaultInjector::await_serving() {
-  return await(kCalls, "the cluster serves again", [this] { return testbed_.trouble(); });
+  return await(kCalls, kServing, [this] { return testbed_.trouble(); });
 }
 
 bool FaultInjector::await_wholeness() {
@@ -118,7 +137,7 @@ void FaultInjector::cause_amnesia() {
   Nodes ignorant;
   while (ignorant.size() < informed.size())
     std::erase(informed, ignorant.emplace_back(stage_.pick(informed)));
-  during("amnesia", {spoiled_}, [&] {
+  during("amnesia", servers_, [&] {
     testbed_.partition(ignorant, false);
     testbed_.loop().sleep_for(500ms + stage_.time_below(500ms));
     testbed_.partition(informed, false);
@@ -135,7 +154,7 @@ bool FaultInjector::rest() {
   if (!await_wholeness()) return false;
   testbed_.loop().sleep_for(kTimeToScrub);
   spoiled_ = stage_.pick(servers_);
-  return await_wholeness();
+  return await_wholeness() && stage_.audit(kFiles, kRested, [] { return Result<void>(); });
 }
 
 void FaultInjector::change_network_faults() {
@@ -184,12 +203,12 @@ void FaultInjector::strike() {
     case 5:
     case 6:
     case 7:
-      return split(nodes, length);
+      return split(nodes, 0.3, length);
     case 8:
     case 9:
       return spoil_disk(std::min<Duration>(length, 2s));
     case 10:
-      return during("move of a service", {}, [&] { services_.move(); });
+      return services_.move();
     case 11:
       if (stores) interrupt("full disk", nodes, Act::fill_disk, Act::free_disk, length);
       return;
@@ -210,12 +229,15 @@ void FaultInjector::act(Act act, const Nodes& nodes) {
 }
 
 void FaultInjector::during(std::string what, const Nodes& nodes, const std::function<void()>& fault) {
-  stage_.history.record(
-      {.kind = Kind::fault, .subject = std::move(what), .other = fmt::format("{}", fmt::join(nodes, ","))},
-      [&](Event&) {
-        fault();
-        return Result<void>();
-      });
+  stage_.history.record({.kind = Kind::fault,
+                         .subject = std::move(what),
+                         .other = fmt::format("{}", fmt::join(nodes, ",")),
+                         .value = servers_.size(),
+                         .version = majority_},
+                        [&](Event&) {
+                          fault();
+                          return Result<void>();
+                        });
 }
 
 void FaultInjector::interrupt(std::string what, const Nodes& nodes, Act begin, Act end, Duration length) {
@@ -232,12 +254,12 @@ void FaultInjector::interrupt(std::string what, const Nodes& nodes, Act begin, A
   for (const std::string& node : held) busy_.erase(node);
 }
 
-// Some workstations go with them, so that both sides have clients.
-void FaultInjector::split(const Nodes& side, Duration length) {
+// Each workstation may go with them, so that both sides have clients.
+void FaultInjector::split(const Nodes& side, double workstations_chance, Duration length) {
   if (std::exchange(split_, true)) return;
   Nodes cut_off = side;
   std::ranges::copy_if(testbed_.nodes(Role::workstation), std::back_inserter(cut_off),
-                       [&](const std::string&) { return stage_.random.chance(0.3); });
+                       [&](const std::string&) { return stage_.random.chance(workstations_chance); });
   const bool one_way = stage_.random.chance(0.3);
   during(one_way ? "one-way partition" : "partition", cut_off, [&] {
     testbed_.partition(cut_off, one_way);
@@ -251,6 +273,7 @@ void FaultInjector::split(const Nodes& side, Duration length) {
 void FaultInjector::retire_for(Duration length) {
   if (servers_.size() <= 3 || std::exchange(retiring_, true)) return;
   const std::string server = stage_.pick(servers_);
+  if (servers_.size() <= 5) majority_ = 2;  // Groups of five shrink to three.
   const auto set_state = [&](proto::ServerRecord::State state) {
     return stage_.visit(testbed_.nodes(Role::workstation).front(), "admin", [&](User& user) -> Result<void> {
       return WICK_TRY(Admin::of(user.client)).set_server_state(server, state);

@@ -17,6 +17,9 @@ class FaultInjector {
 
   // Every fault has ended by the time it returns. False if the cluster did not recover.
   bool run(Duration duration, uint32_t most_rests);
+  // Takes one server and one processor for longer than any call waits, and times a move meanwhile. The random
+  // faults follow each other too closely to show that one alone fails no call.
+  bool hold_bearable_faults();
   // Until it serves and every file has its two copies.
   bool await_wholeness();
 
@@ -33,7 +36,7 @@ class FaultInjector {
   void act(Act act, const Nodes& nodes);
   void during(std::string what, const Nodes& nodes, const std::function<void()>& fault);
   void interrupt(std::string what, const Nodes& nodes, Act begin, Act end, Duration length);
-  void split(const Nodes& side, Duration length);
+  void split(const Nodes& side, double workstations_chance, Duration length);
   void retire_for(Duration length);
   void spoil_disk(Duration length);
   void cause_amnesia();
@@ -48,6 +51,7 @@ class FaultInjector {
   Nodes servers_;
   std::set<std::string> busy_;  // The nodes that a fault is affecting now.
   size_t most_servers_;
+  size_t majority_;  // The fewest servers that can be a group's.
   bool split_ = false;
   bool retiring_ = false;
   std::string spoiled_;  // The one server whose disk may be harmed.

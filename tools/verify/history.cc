@@ -29,6 +29,7 @@ void each_plain_field(auto& event, const auto& visit) {
   visit("other", event.other);
   visit("value", event.value);
   visit("last", event.last);
+  visit("timeout", event.timeout);
   visit("seen", event.seen);
   visit("version", event.version);
   visit("note", event.note);
@@ -53,7 +54,7 @@ std::optional<Event> parse_event(const std::string& line) try {
   if (fields.contains("condition")) event.condition = fields.at("condition").get<uint64_t>();
   const size_t kind =
       std::ranges::find(kKindNames, fields.at("kind").get<std::string>()) - kKindNames.begin();
-  if (kind == kKindNames.size() || event.ended < event.began) return std::nullopt;
+  if (kind == kKindNames.size() || event.began < 0 || event.ended < event.began) return std::nullopt;
   event.kind = static_cast<Kind>(kind);
   const std::string outcome = fields.at("outcome");
   event.error.reset();
@@ -70,6 +71,7 @@ int64_t History::tick() { return last_tick_ = std::max(last_tick_ + 1, (clock_.n
 const Event& History::record(Event event, const Action& action) {
   event.id = events_.size() + 1;
   event.began = tick();
+  event.timeout = timeouts_[event.client].count();
   Event& kept = events_.emplace_back(std::move(event));
   const Result<void> outcome = action(kept);
   kept.ended = tick();

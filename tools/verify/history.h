@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <iosfwd>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -36,6 +37,9 @@ enum class Kind : uint8_t {
   audit,
 };
 
+// How the note begins of a call that failed because another client took its name or replaced its file.
+inline constexpr char kOvertaken[] = "another client came first";
+
 struct Event {
   static constexpr int64_t kUnended = INT64_MAX;
 
@@ -45,7 +49,8 @@ struct Event {
   std::string other = {};
   uint64_t value = 0;
   std::optional<uint64_t> condition = std::nullopt;
-  bool last = false;  // Made after the faults, so it must succeed.
+  bool last = false;    // Made after the faults, so it must succeed.
+  int64_t timeout = 0;  // Of each of its client's calls, in nanoseconds.
 
   // An event whose client crashed keeps these as they are.
   std::optional<Code> error = Code::outcome_unknown;
@@ -76,6 +81,9 @@ class History {
   // For what takes no time and cannot fail.
   void note(Event event);
 
+  // For that client's events from now on.
+  void set_timeout(const std::string& client, Duration timeout) { timeouts_[client] = timeout; }
+
   Events take() { return std::move(events_); }
 
  private:
@@ -84,6 +92,7 @@ class History {
   Loop& clock_;
   Instant start_;
   int64_t last_tick_ = 0;
+  std::map<std::string, Duration> timeouts_;
   Events events_;
 };
 

@@ -2,6 +2,8 @@
 // and again at the end. The testbed's witness counts the executions.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "tools/verify/workload.h"
 
 namespace wick::verify {
@@ -9,6 +11,14 @@ namespace {
 
 constexpr size_t kMostUnfinished = 8;
 constexpr Duration kTimeToEndAll = 3min;
+
+std::string processor_named_in(const std::string& message) {
+  constexpr std::string_view kBefore = "processor ";
+  const size_t at = message.find(kBefore);
+  if (at == std::string::npos) return {};
+  const size_t start = at + kBefore.size();
+  return message.substr(start, message.find(' ', start) - start);
+}
 
 class Farming final : public Workload {
  public:
@@ -29,7 +39,10 @@ class Farming final : public Workload {
   void step(User& user) override {
     if (unfinished_.size() <= stage_.random.below(kMostUnfinished)) return submit(user);
     const auto [name, job] = stage_.pick(unfinished_);
-    if (stage_.random.chance(0.05)) std::ignore = Jobs(user.client).kill(job);
+    if (stage_.random.chance(0.05)) {
+      doomed_.insert(name);
+      std::ignore = Jobs(user.client).kill(job);
+    }
     std::ignore = await(user, name, job, user.client.session.loop().now() + 300ms);
   }
 
@@ -48,6 +61,7 @@ class Farming final : public Workload {
     const uint32_t retries = stage_.random.chance(0.5) ? 0 : 2;
     Command command = stage_.testbed.job(name, stage_.time_below(stage_.random.chance(0.3) ? 2s : 200ms));
     if (stage_.random.chance(0.1)) command.time_limit = 500ms;
+    if (command.time_limit != Command().time_limit) doomed_.insert(name);
     stage_.history.record({.kind = Kind::submit, .client = user.name, .subject = name, .value = retries},
                           [&](Event&) -> Result<void> {
                             unfinished_.emplace(
@@ -65,6 +79,8 @@ class Farming final : public Workload {
     stage_.history.note({.kind = Kind::result,
                          .client = user.name,
                          .subject = name,
+                         .other = result ? result->node : processor_named_in(result.error().message),
+                         .value = doomed_.contains(name) ? 0 : kShouldSucceed,
                          .version = succeeded ? parse_value(result->out) : 0,
                          .note = result ? result->reason : result.error().message});
     finished_.push_back(name);
@@ -85,6 +101,7 @@ class Farming final : public Workload {
   size_t submitted_ = 0;
   std::map<std::string, Capability> unfinished_;
   std::vector<std::string> finished_;
+  std::set<std::string> doomed_;  // The jobs that may be killed, or run out of time.
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "platform/linux/descriptor.h"
 #include "platform/linux/offloaded.h"
+#include "tools/verify/history.h"
 
 namespace wick::verify {
 namespace {
@@ -54,6 +55,7 @@ class MountedView final : public NameView {
   MountedView(Loop& loop, Path mount) : loop_(loop), mount_(std::move(mount)) {}
 
   bool shows_versions() const override { return false; }
+  Duration timeout() const override { return kMountTimeout; }
 
   Result<Observation> look(const Place& place) override {
     return offloaded(loop_, [&] { return read_value(path(place), place.holds_file); });
@@ -77,6 +79,7 @@ class MountedView final : public NameView {
     return offloaded(loop_, [&]() -> Result<uint64_t> {
       const std::string text = std::to_string(value);
       const Descriptor file(::open(path(place).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+      if (!file && errno == EEXIST) return fail(Code::unavailable, kOvertaken);
       if (!file) return failure(Code::unavailable);
       if (::write(file.get(), text.data(), text.size()) == std::ssize(text) && ::fsync(file.get()) == 0)
         return 0;

@@ -8,6 +8,8 @@
 
 namespace wick::verify {
 
+inline constexpr Duration kMountTimeout = 3s;
+
 std::unique_ptr<NameView> make_mounted_view(Loop& loop, Path mount);
 
 }  // namespace wick::verify

@@ -3,6 +3,8 @@
 
 #include <charconv>
 
+#include "tools/verify/history.h"
+
 namespace wick::verify {
 
 namespace {
@@ -33,6 +35,7 @@ Result<Observation> ClientView::sight_of(const std::optional<Entry>& entry) {
   if (entry->kind != EntryKind::file) return Observation{parse_value(entry->content), entry->version};
   const Result<Bytes> bytes = Files(client_).read(entry->file(), 0, entry->size);
   // The file may have been replaced and reclaimed since, which says nothing about the name.
+  if (!bytes && bytes.error().code == Code::not_found) return fail(Code::unavailable, kOvertaken);
   if (!bytes) return fail(Code::unavailable, bytes.error().message);
   return Observation{parse_value(bytes->view()), entry->version};
 }
@@ -103,7 +106,7 @@ Result<uint64_t> ClientView::create(const Place& place, uint64_t value) {
     return WICK_TRY(Names(client_).change(place.directory.capability, {&save, 1})).at(0).version;
   };
   Result<uint64_t> version = attempt();
-  if (!version && version.error().code == Code::exists) version.error().code = Code::unavailable;
+  if (!version && version.error().code == Code::exists) return fail(Code::unavailable, kOvertaken);
   return version;
 }
 

@@ -39,6 +39,7 @@ class NameView {
   virtual ~NameView() = default;
 
   virtual bool shows_versions() const = 0;
+  virtual Duration timeout() const = 0;
   virtual Result<Observation> look(const Place& place) = 0;
   // Finds the name by listing its directory.
   virtual Result<Observation> list(const Place& place) = 0;
@@ -54,6 +55,7 @@ class ClientView : public NameView {
   explicit ClientView(const Client& client) : client_(client) {}
 
   bool shows_versions() const override { return true; }
+  Duration timeout() const override { return client_.timeout; }
   Result<Observation> look(const Place& place) override;
   Result<Observation> list(const Place& place) override;
   Result<uint64_t> put(const Place& place, uint64_t value, Condition condition) override;

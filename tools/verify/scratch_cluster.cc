@@ -13,6 +13,7 @@
 #include "mount/mount_point.h"
 #include "node/local/node_process.h"
 #include "platform/linux/programs.h"
+#include "tools/verify/mounted_view.h"
 #include "tools/verify/testbed.h"
 
 namespace wick::verify {
@@ -56,8 +57,10 @@ Result<void> ScratchCluster::add_mount(const std::string& workstation) {
   const std::string node = "WICK_NODE=" + workstation;
   const std::string path = "PATH=" + environment("PATH").value_or("/usr/bin");
   const std::array<const char*, 3> variables = {node.c_str(), path.c_str()};
-  const std::array<const char*, 9> words = {"wick",      "mount", point.c_str(), "--foreground",
-                                            "--timeout", "3s",    "--dir",       folder_.path.c_str()};
+  const std::string timeout = std::to_string(kMountTimeout / 1s) + "s";
+  const std::array<const char*, 9> words = {
+      "wick",      "mount",         point.c_str(), "--foreground",
+      "--timeout", timeout.c_str(), "--dir",       folder_.path.c_str()};
   pid_t child = 0;
   errno = ::posix_spawn(&child, wick_program().c_str(), &actions, nullptr, const_cast<char**>(words.data()),
                         const_cast<char**>(variables.data()));

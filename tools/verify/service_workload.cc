@@ -108,7 +108,9 @@ class Serving final : public ServiceWorkload {
     if (way == 1) instances_.erase(from);
     std::vector<std::string> free = workstations_;
     std::erase_if(free, [&](const std::string& name) { return std::ranges::count(homes_, name) > 0; });
-    return start(service, stage_.pick(free));
+    const std::string to = stage_.pick(free);
+    stage_.history.note({Kind::fault, to, kServiceMove, service_name(service)});
+    return start(service, to);
   }
 
   uint64_t start(size_t service, const std::string& workstation) {

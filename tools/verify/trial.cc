@@ -35,7 +35,8 @@ class Trial {
     }
     FaultInjector injector(stage_, *services_,
                            [this](const std::string& workstation) { start_clients(workstation); });
-    const bool recovered = injector.run(options_.duration, options_.most_rests) && injector.await_wholeness();
+    const bool recovered = injector.run(options_.duration, options_.most_rests) &&
+                           injector.await_wholeness() && injector.hold_bearable_faults();
     stage_.stopping = true;
     stage_.audit(kCalls, "every call ends", [this] { return await_clients(); });
     if (recovered) WICK_TRY(alone([this](User& user) { return look_at_everything(user); }));
@@ -68,6 +69,7 @@ class Trial {
       repeat(loop, 200ms, [&] {
         std::ignore = stage_.visit(workstation, "visitor", [&](User& user) {
           user.client.timeout = stage_.pick(kTimeouts);
+          stage_.history.set_timeout(user.name, user.client.timeout);
           for (Workload* workload : std::array<Workload*, 3>{names_.get(), names_.get(), files_.get()})
             workload->step(user);
           return Result<void>();
@@ -86,6 +88,7 @@ class Trial {
           Client client{*session, testbed_.login(), stage_.pick(kTimeouts)};
           ClientView view(client);
           User user{workstation + "." + label, client, view};
+          stage_.history.set_timeout(user.name, client.timeout);
           workload->step(user);
         });
       });
@@ -103,8 +106,9 @@ class Trial {
 
   void use_mount(const std::string& workstation, const std::string& label) {
     const std::unique_ptr<NameView> mount = testbed_.mount(workstation);
-    if (mount)
-      repeat(testbed_.loop_of(workstation), 20ms, [&] { names_->step(workstation + "." + label, *mount); });
+    if (!mount) return;
+    stage_.history.set_timeout(workstation + "." + label, mount->timeout());
+    repeat(testbed_.loop_of(workstation), 20ms, [&] { names_->step(workstation + "." + label, *mount); });
   }
 
   // Now and then it is idle for long enough that leases lapse.

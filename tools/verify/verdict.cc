@@ -13,7 +13,6 @@ namespace wick::verify {
 namespace {
 
 constexpr size_t kViolationsKept = 3;
-constexpr Duration kTimeToFollowAMove = 5s;
 
 // A full disk stops no read.
 bool is_lost(const Event& read) {
@@ -103,7 +102,7 @@ void judge_services(const Events& events, Verdict& verdict) {
   }
   for (const Event& move : of_kind(events, Kind::move)) {
     verdict.count(kMoves);
-    if (!move.ok() || Duration(move.ended - move.began) > kTimeToFollowAMove) {
+    if (!move.ok() || Duration(move.ended - move.began) > kTimeToReach) {
       verdict.violate(kMoves, "a service was not reached within 5 s of its move", {&move});
     }
   }
@@ -188,7 +187,7 @@ std::string Verdict::text() const {
 Verdict judge(const Events& events) {
   Verdict verdict;
   for (const auto rules : {judge_names, judge_files, judge_capabilities, judge_services, judge_attempts,
-                           judge_outputs, judge_audits}) {
+                           judge_outputs, judge_audits, judge_failures}) {
     rules(events, verdict);
   }
   return verdict;

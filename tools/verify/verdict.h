@@ -16,6 +16,15 @@ inline constexpr std::array<std::string_view, kPromises> kPromiseTitles = {
     "A call never executes twice", "A saved file never changes", "A name change is atomic, and seen by all",
     "A capability gives only its rights", "A service that moves is reached within 5 s"};
 
+inline constexpr Duration kTimeToReach = 5s;
+
+// Subjects of the events that the rules look for.
+inline constexpr char kServing[] = "the cluster serves again";
+inline constexpr char kRested[] = "all damage has had time to be mended";
+inline constexpr char kServiceMove[] = "move of a service";
+// The value of a result whose job was neither killed nor given a time limit.
+inline constexpr uint64_t kShouldSucceed = 1;
+
 struct Violation {
   std::string what;
   std::vector<Event> proof;  // In order of beginning.
@@ -43,10 +52,11 @@ class Verdict {
 
 Verdict judge(const Events& events);
 
-// The part of `judge` for names.
+// The parts of `judge` for names, and for calls and jobs that failed.
 void judge_names(const Events& events, Verdict& verdict);
+void judge_failures(const Events& events, Verdict& verdict);
 
-// The errors that any call may give while there are faults.
+// The errors that a call may give if a fault has taken what it needs.
 bool is_excusable(const Event& event);
 
 }  // namespace wick::verify
