@@ -57,6 +57,19 @@ class ForeignDisks(ClusterTest):
         cluster.run("up")
         self.assertEqual(cluster.json("fsck", "--read", "/")["problems"], [])
 
+    def test_files_that_were_copied_one_by_one(self) -> None:
+        cluster, other = self.filled(), self.filled()
+        donors = {cluster.data("s1"): "another server, s1", other.data("s0"): "another cluster"}
+        for number, (donor, cause) in enumerate(donors.items()):
+            mixed = Path(shutil.copytree(donor, cluster.scratch / f"mixed{number}"))
+            for part in ("replica/log", "replica/store"):
+                shutil.copy(cluster.data("s0") / part / "OWNER", mixed / part)
+                self.check_refused(cluster, mixed, part, cause)
+                (mixed / part / "OWNER").unlink()
+                self.check_refused(cluster, mixed, part, cause)
+        cluster.run("up")
+        self.assertEqual(cluster.json("fsck", "--read", "/")["problems"], [])
+
     def test_what_a_crash_left_behind_stays_too(self) -> None:
         cluster = self.filled()
         (binned := cluster.data("s1") / ".removed/0").mkdir(parents=True)

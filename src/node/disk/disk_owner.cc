@@ -9,6 +9,9 @@
 #include "node/disk/unmarked_parts.h"
 #include "platform/bad_sectors.h"
 #include "platform/encoding.h"
+#include "replica/storage/shared_store.h"
+#include "replica/storage/storage.pb.h"
+#include "replica/storage/write_ahead_log.h"
 #include "servers/storage/disk_label.h"
 #include "servers/storage/volumes.h"
 
@@ -16,9 +19,20 @@ namespace wick {
 namespace {
 
 constexpr std::string_view kMarkName = "OWNER";
+constexpr std::string_view kOwnerKey = "\xfd";
 constexpr int kDeepestPart = 4;
 
 std::string mark_in(std::string_view folder) { return fmt::format("{}/{}", folder, kMarkName); }
+
+bool is_same(const stored::Owner& one, const stored::Owner& other) {
+  return one.cluster() == other.cluster() && one.server() == other.server();
+}
+
+Result<std::optional<stored::Owner>> owner_of(StoreReader& store) {
+  const std::optional<std::string> value = WICK_TRY(store.get(kOwnerKey));
+  stored::Owner owner;
+  return value && owner.ParseFromString(*value) ? std::optional(owner) : std::nullopt;
+}
 
 class MarkingDisk final : public Disk {
  public:
@@ -38,8 +52,20 @@ class MarkingDisk final : public Disk {
     return disk_.open_file(name);
   }
   Result<std::unique_ptr<Store>> open_store(std::string_view name) override {
+    const bool is_new = !marked_.contains(name);
     mark(name);
-    return disk_.open_store(name);
+    std::unique_ptr<Store> store = WICK_TRY(disk_.open_store(name));
+    const Result<std::optional<stored::Owner>> owner = is_new ? std::nullopt : owner_of(*store);
+    // An index that counts as damaged is made again. The replicas' store has been judged already.
+    if (owner && *owner && !is_same(**owner, owner_))
+      return fail(Code::corrupt, "it was written by another server");
+    if (owner && !*owner) {
+      stored::Owner self = owner_;
+      self.clear_volumes();
+      std::vector<StoreChange> changes{{std::string(kOwnerKey), self.SerializeAsString()}};
+      std::ignore = store->write(changes);
+    }
+    return store;
   }
   Result<void> rename(std::string_view from, std::string_view to) override {
     const Finally forget([&] { forget_marks(from); });
@@ -117,6 +143,34 @@ void find_parts(Loop& loop, Disk& disk, const std::string& folder, int depth,
   if (!folder.empty() && !part.names.empty()) parts[folder] = std::move(part);
 }
 
+Foreign belongs_to(std::string_view part, const stored::Owner& owner, const stored::Owner& self) {
+  const std::string name = owner.name().empty() ? "a server" : owner.name();
+  return {std::string(part),
+          owner.cluster() != self.cluster()
+              ? fmt::format("belongs to {} of another cluster", name)
+              : fmt::format("belongs to another server, {} (number {})", name, owner.server())};
+}
+
+// Files that are copied one by one leave their folder's mark behind, but say themselves who wrote them.
+std::optional<Foreign> find_foreign_files(Disk& disk, const NodeConfig& config, const stored::Owner& self) {
+  std::optional<Foreign> found;
+  std::ignore = replica::WriteAheadLog::peek(disk, [&](std::string_view payload) {
+    replica::Frame frame;
+    if (!frame.ParseFromArray(payload.data(), static_cast<int>(payload.size())) || frame.server() == 0)
+      return;
+    stored::Owner writer;
+    writer.set_cluster(frame.cluster());
+    writer.set_server(frame.server());
+    if (is_same(writer, self)) return;
+    const auto peer = std::ranges::find(config.peers, frame.server(), &proto::ServerRecord::id);
+    if (peer != config.peers.end() && frame.cluster() == self.cluster()) writer.set_name(peer->name());
+    found = belongs_to(replica::kLogFolder, writer, self);
+  });
+  const auto store = disk.read_store(replica::kStoreFolder);
+  const std::optional<stored::Owner> owner = store ? owner_of(**store).value_or(std::nullopt) : std::nullopt;
+  return owner && !is_same(*owner, self) ? belongs_to(replica::kStoreFolder, *owner, self) : found;
+}
+
 std::unexpected<Error> refuse(const NodeConfig& config, const Foreign& foreign) {
   return fail(Code::invalid,
               fmt::format("data/{} {}, and was left untouched; give {} its own data folder, or an empty one",
@@ -138,13 +192,8 @@ Result<std::unique_ptr<Disk>> claim_disk(Loop& loop, Disk& disk, const NodeConfi
   std::set<std::string, std::less<>> unmarked;
   for (const auto& [folder, part] : parts) {
     (part.owner ? marked : unmarked).insert(folder);
-    if (!part.owner) continue;
-    if (part.owner->cluster() != self.cluster())
-      return refuse(config, {folder, fmt::format("belongs to {} of another cluster", part.owner->name())});
-    if (part.owner->server() != self.server()) {
-      return refuse(config, {folder, fmt::format("belongs to another server, {} (number {})",
-                                                 part.owner->name(), part.owner->server())});
-    }
+    if (part.owner && !is_same(*part.owner, self))
+      return refuse(config, belongs_to(folder, *part.owner, self));
   }
 
   const Part& volumes = parts[std::string(files::kVolumeFolder)];
@@ -158,6 +207,8 @@ Result<std::unique_ptr<Disk>> claim_disk(Loop& loop, Disk& disk, const NodeConfi
       return refuse(config, {files::volume_name(*volume), "was written by another server"});
     self.add_volumes(*volume);
   }
+  if (const auto foreign = parts.contains("replica") ? find_foreign_files(disk, config, self) : std::nullopt)
+    return refuse(config, *foreign);
   if (const auto foreign = find_foreign_part(loop, disk, config, unmarked)) return refuse(config, *foreign);
 
   auto claimed = std::make_unique<MarkingDisk>(loop, disk, std::move(self), std::move(marked));

@@ -1,6 +1,6 @@
 // Each folder that holds a log, a store or volumes has a mark, the file OWNER, which names its cluster and
 // its server. A server that ran on another's data would spread it, and erase its own cluster's files to
-// match.
+// match. Each frame of a log, and a key in each store, name them too.
 #pragma once
 
 #include <memory>

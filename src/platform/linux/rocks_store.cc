@@ -338,6 +338,8 @@ RocksStores::~RocksStores() = default;
 Result<std::unique_ptr<StoreReader>> RocksStores::open_read_only(const std::filesystem::path& folder) {
   rocksdb::Options options = *options_;
   options.create_if_missing = false;
+  // Its few reads are not worth opening every table.
+  options.max_open_files = 64;
   rocksdb::DB* db = nullptr;
   WICK_TRY(check(rocksdb::DB::OpenForReadOnly(options, folder, &db)));
   return std::make_unique<ReadOnlyStore>(loop_, db);

@@ -14,6 +14,7 @@ GroupSet groups_where(std::span<const std::unique_ptr<Member>> members, bool (Ra
 LogWriter::LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, Witness& witness,
                      const std::vector<std::unique_ptr<Member>>& members)
     : host_(host),
+      cluster_(host.keys.first_cluster_port().wire()),
       reserve_(reserve),
       log_(std::move(log)),
       witness_(witness),
@@ -71,6 +72,8 @@ void LogWriter::write_frame() {
   if (log_.used() > 4 * host_.limits.log_file_bytes) turn_changed_.wait_for([&] { return may_turn_; });
   const bool turn = may_turn_ && log_.used() >= host_.limits.log_file_bytes;
   Frame frame;
+  frame.set_cluster(cluster_);
+  frame.set_server(host_.self);
   std::vector<Member*> saving;
   for (const auto& member : in_use()) {
     if (!turn && !member->raft().needs_save()) continue;

@@ -40,6 +40,7 @@ class LogWriter {
   void flush_after_turns();
 
   MemberContext& host_;
+  std::string cluster_;
   Reserve& reserve_;
   WriteAheadLog log_;
   Witness& witness_;
