@@ -122,8 +122,9 @@ TEST(ColdCopies, TheRightDisksAfterOldOnesHaveWhatAnErasedVersionHadLent) {
   });
 }
 
-TEST(ColdCopies, OldDataFoldersEraseNothingOnDisksThatAreCurrent) {
-  with_two_holders([](Racked& all) {
+// `start` starts the servers on their old data folders.
+void expect_old_folders_erase_nothing(const std::function<void(Racked&)>& start) {
+  with_two_holders([&](Racked& all) {
     const std::vector<std::string> servers = all.cluster.names(Role::server);
     const auto folder = [&](size_t server) -> auto& {
       return dynamic_cast<sim::MemoryDisk&>(all.cluster.machine(servers[server]).disk());
@@ -140,7 +141,7 @@ TEST(ColdCopies, OldDataFoldersEraseNothingOnDisksThatAreCurrent) {
     }
     // No client can tell them that they have gone back.
     all.cluster.partition(servers);
-    for (const std::string& name : servers) all.cluster.start(name);
+    start(all);
     all.cluster.loop().sleep_for(2min);
     EXPECT_EQ(all.count("file_blobs_erased_total"), 0);
     all.restart(true, [&] {
@@ -149,6 +150,27 @@ TEST(ColdCopies, OldDataFoldersEraseNothingOnDisksThatAreCurrent) {
     });
     expect_whole(all);
   });
+}
+
+TEST(ColdCopies, OldDataFoldersEraseNothingOnDisksThatAreCurrent) {
+  expect_old_folders_erase_nothing([](Racked& all) {
+    for (const std::string& name : all.cluster.names(Role::server)) all.cluster.start(name);
+  });
+}
+
+TEST(ColdCopies, NorOnThoseThatAreMountedLateOrOnlyAtTheNextStart) {
+  for (const bool restarts : {false, true}) {
+    expect_old_folders_erase_nothing([&](Racked& all) {
+      for (DiskRack& rack : all.racks) rack.mount(0, 2);
+      for (const std::string& name : all.cluster.names(Role::server)) all.cluster.start(name);
+      all.cluster.loop().sleep_for(1min);
+      for (size_t server = 0; server < all.racks.size(); ++server) {
+        all.racks[server].mount(0, 0);
+        if (restarts) all.cluster.restart("s" + std::to_string(server));
+        all.cluster.loop().sleep_for(20s);
+      }
+    });
+  }
 }
 
 TEST(ColdCopies, AScrubMendsTheVersionsThatAreSavedMeanwhile) {

@@ -27,6 +27,10 @@ GroupServer::GroupServer(MemberContext& host, GroupId group, const GroupState& s
 Result<Message> GroupServer::serve(Call& call, const Server::Proceed& proceed) {
   WICK_TRY(tenure_.await_leading());
   WICK_TRY(disputes_.admit(call));
+  if (std::string_view body = call.message.body; call.operation == kWitnessOperation && !body.empty()) {
+    call.point = take_point(body);
+    WICK_TRY(disputes_.admit(call));
+  }
   Result<Message> reply = call.operation == kWitnessOperation ? Message() : serve_admitted(call, proceed);
   if (reply && tenure_.serving()) reply->point = disputes_.point_for(call);
   return reply;

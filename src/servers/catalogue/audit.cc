@@ -181,7 +181,7 @@ Result<std::string> Audit::compare_page(const std::string& from, Findings& findi
     if (listed != found.end() && shelf->retiring && findings.homeless.size() < kMaxListed &&
         shelves_.most_room(Need::ordinary) <= room_for_blob(seal.blob.size))
       findings.homeless.push_back(listed->second);
-    if (listed != found.end() || seal.stamp >= listing.horizon || may_be_fresh) {
+    if (listed != found.end() || seal.stamp >= listing.horizon || may_be_fresh || !shelf->has_shown_points) {
       WICK_TRY(holdings_.release_if_idle(*shelf, seal, listed != found.end()));
     } else {
       WICK_TRY(holdings_.erase(*shelf, seal));

@@ -181,13 +181,15 @@ Result<void> DiskBays::use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& d
   // Progress is recorded only for a while after the disk's contents have changed, so an idle disk rests.
   uint64_t stored = 0;
   int records_due = 0;
-  const auto measure_and_record = [&] {
-    std::ignore = shelf->store.space();
+  const auto bear_witness = [&] {
+    if (!shelf->has_shown_points && !show_points(context_, *disk)) return;
+    shelf->has_shown_points = true;
     if (std::exchange(stored, shelf->store.stored()) != shelf->store.stored())
       records_due = kRecordsAfterAChange;
-    if (records_due > 0 && record_progress(*disk, source_.progress())) --records_due;
+    if (records_due > 0 && record_progress(context_, *disk, source_.progress())) --records_due;
   };
   Threads measuring(loop_);
+  Threads witnessing(loop_);
   Result<void> health;
   for (uint64_t upsets = 0; bay.listed && health;) {
     loop_.sleep_for(kLookEvery);
@@ -197,7 +199,8 @@ Result<void> DiskBays::use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& d
     health = disk->examine();
     if (health && !shelf->store.loaded()) health = fail(Code::io, shelf->store.loaded().error().message);
     if (disk->take_refusal()) shelf->note_refusal(kSectorSize);
-    if (health && measuring.size() == 0) measuring.spawn(measure_and_record);
+    if (health && measuring.size() == 0) measuring.spawn([&] { std::ignore = shelf->store.space(); });
+    if (health && witnessing.size() == 0) witnessing.spawn(bear_witness);
   }
 
   shelves_.remove(std::exchange(bay.shelf, nullptr));

@@ -50,7 +50,8 @@ struct Shelf {
   ChunkStore store;
   SharedChunks shared_chunks;
   bool retiring = false;
-  uint64_t erased_bytes = 0;  // Since the compactor last looked.
+  bool has_shown_points = !disk;  // Until then no file on it is erased. See disk_witness.h.
+  uint64_t erased_bytes = 0;      // Since the compactor last looked.
   Semaphore compaction{loop, 1};
   Instant refuses_until = Instant::min();
   // The room that a waiting save, which fits on no disk, would need on this one.
