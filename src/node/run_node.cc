@@ -75,6 +75,14 @@ void stop_once_it_is_out(ServerNode& server, const Folder& folder, const std::st
   ::_exit(0);
 }
 
+// Only a start can judge what is now in the log's place. Whoever is replacing it gets time to finish.
+void await_loss_of_log(ServerNode& server) {
+  constexpr int kSecondsOfPatience = 10;
+  for (int seconds = 0; seconds < kSecondsOfPatience; server.session().loop().sleep_for(1s))
+    seconds = server.context().replicas.disk_trouble().contains("removed or replaced") ? seconds + 1 : 0;
+  spdlog::warn("starting afresh, since its log has gone");
+}
+
 // The cluster must not depend on one machine for its administration.
 void see_to_login(ServerNode& server, const Folder& folder) {
   constexpr Duration kPatience = 10s;
@@ -121,6 +129,10 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   }
   if (auto* server = dynamic_cast<ServerNode*>(node.get())) {
     background.spawn([&, server] { stop_once_it_is_out(*server, folder, config.name); });
+    background.spawn([&, server] {
+      await_loss_of_log(*server);
+      address_watch.start_afresh(folder, config.name);
+    });
     if (!is_made_by_up(folder)) {
       background.spawn([&, server] { see_to_login(*server, folder); });
       background.spawn([&, server] { stop_for(await_twin(*server, folder, config).message); });

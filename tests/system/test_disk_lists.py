@@ -1,5 +1,6 @@
 """What a server makes of its list of disks, and of what happens to them behind its back."""
 
+import contextlib
 import os
 import shutil
 
@@ -38,6 +39,42 @@ class DiskLists(ClusterTest):
             bay.rename(cluster.scratch / f"old{swap}")
             cluster.run("disk", "add", "s0", "disk0")
             self.assertTrue(set(indexes.iterdir()) - old)
+
+    def test_a_server_whose_log_is_removed_fetches_it_again(self):
+        cluster = self.begin(1)
+        shutil.rmtree(log := cluster.data("s0") / "replica/log")
+        cluster.run("mkdir", "/before")
+        eventually(log.exists, 120, "a new log")
+        cluster.run("status", "--wait", "--timeout", "1m")
+        cluster.run("fault", "kill", "s1")
+        cluster.run("mkdir", "/before/after")
+
+    def test_a_scrub_mends_volumes_that_were_cut_short_while_in_use(self):
+        cluster, saved = self.begin(1), []
+
+        def save_more():
+            for size in (50_000, 50_000, 700_000, 5 << 20):
+                saved.append(os.urandom(size))
+                cluster.run("put", "-", f"/{len(saved)}", input=saved[-1])
+            await_third_copies(cluster)
+
+        def volumes():
+            return list(cluster.data("s0").glob("disk0/volumes/[0-9a-f]*"))
+
+        for share, writes_on in ((0, False), (0.5, False), (0, True), (0.1, True)):
+            save_more()
+            for volume in volumes():
+                with contextlib.suppress(FileNotFoundError):
+                    os.truncate(volume, int(volume.stat().st_size * share))
+            if writes_on:
+                save_more()
+            cluster.run("server", "scrub")
+            await_third_copies(cluster)
+            cluster.run("fault", "kill", "s0")
+            stored = b"".join(volume.read_bytes() for volume in volumes())
+            self.assertEqual([len(data) for data in saved for end in range(len(data), 0, -200_000)
+                              if data[end - 16:end] not in stored], [])
+            cluster.run("node", "start", "s0")
 
     @slow
     def test_a_scrub_mends_more_copies_than_its_list_holds(self):

@@ -93,8 +93,7 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
     });
     if (recorded) {
       spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());
-      hand_lock_on(folder, config.name);
-      start_afresh(node_arguments(folder, config.name));
+      start_afresh(folder, config.name);
     }
     if (std::exchange(complaint, recorded.error().message) != recorded.error().message)
       spdlog::warn("cannot follow the machine to its new address: {}", complaint);
@@ -102,12 +101,13 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
 }
 
 // No clean-up is needed, since whatever must survive a crash is on the disk already.
-void AddressWatch::start_afresh(std::vector<std::string> arguments) const {
+void AddressWatch::start_afresh(const Folder& folder, const std::string& node) const {
+  hand_lock_on(folder, node);
   if (!has_cgroup_) {
     // An earlier move leaves its launcher of jobs behind as a dead child.
     ::waitpid(-1, nullptr, WNOHANG);
     ::setrlimit(RLIMIT_NOFILE, &descriptors_);
-    spdlog::error("{}", become_program("wick", std::move(arguments)).error().message);
+    spdlog::error("{}", become_program("wick", node_arguments(folder, node)).error().message);
   }
   ::_exit(1);
 }

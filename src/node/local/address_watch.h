@@ -16,10 +16,9 @@ class AddressWatch {
   explicit AddressWatch(bool has_cgroup);
 
   [[noreturn]] void run(Node& node, const Folder& folder, const NodeConfig& config) const;
+  [[noreturn]] void start_afresh(const Folder& folder, const std::string& node) const;
 
  private:
-  [[noreturn]] void start_afresh(std::vector<std::string> arguments) const;
-
   bool has_cgroup_;
   rlimit descriptors_{};
 };
