@@ -1,6 +1,7 @@
 // What all roles share.
 #include "node/node.h"
 
+#include "client/locate/locator.h"
 #include "client/locate/map_watch.h"
 #include "protocol/locate.wick.h"
 #include "wick/version.h"
@@ -17,6 +18,7 @@ Node::Node(std::unique_ptr<Session> session, const NodeConfig& config)
                   return proceed(call);
                 }) {
   own_port_.add(*this);
+  session_->locator().take_nodes_token();
 }
 
 Result<proto::NodeStatus> Node::status(Call& /*call*/, const proto::Nothing& /*nothing*/) {

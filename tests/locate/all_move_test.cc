@@ -75,15 +75,8 @@ TEST_P(AllMove, CommandsThatHaveEndedDoNotCrowdOutTheOnlyNode) {
   });
 }
 
-// Whether the servers find each other after they have all moved.
-bool rejoin_after_moving(SimCluster& cluster) {
-  move_with_old_seeds(cluster, cluster.names(Role::server));
-  return cluster.eventually([&] { return cluster.waiting_for().empty(); }, 15s);
-}
-
 TEST_P(AllMove, NorDoLongerOnesInItsFirstMinute) {
   SimCluster cluster(GetParam(), {.workstations = 0});
-  bool found = false;
   cluster.run([&] {
     Threads commands(cluster.loop());
     keep_sessions(cluster, commands, 30, 5s);
@@ -91,9 +84,9 @@ TEST_P(AllMove, NorDoLongerOnesInItsFirstMinute) {
     cluster.start(cluster.add(Role::workstation));
     cluster.loop().sleep_for(20s);
     commands.cancel();
-    found = rejoin_after_moving(cluster);
+    move_with_old_seeds(cluster, cluster.names(Role::server));
+    cluster.wait_until_serving(5s);
   });
-  if (!found) GTEST_SKIP() << "expected failure: commands of over 3 s crowd out a node in its first minute";
 }
 
 TEST_P(AllMove, TheyFindEachOtherWithNoClient) {
@@ -101,7 +94,11 @@ TEST_P(AllMove, TheyFindEachOtherWithNoClient) {
   bool found = false;
   cluster.run([&] {
     cluster.loop().sleep_for(30s);
-    found = rejoin_after_moving(cluster);
+    move_with_old_seeds(cluster, cluster.names(Role::server));
+    found = cluster.eventually([&] { return cluster.waiting_for().empty(); }, 15s);
+    // They lack nothing but a seed.
+    cluster.restart("s0");
+    cluster.wait_until_serving(15s);
   });
   if (!found) GTEST_SKIP() << "expected failure: servers that all move with no running client stay apart";
 }
@@ -170,7 +167,6 @@ TEST_P(AllMove, NorDoTheyIfItStartedWhileOtherSessionsFilledTheSample) {
 
 TEST_P(AllMove, NorDoesACrowdThatHasJustBeenKilled) {
   SimCluster cluster(GetParam(), {.workstations = 0});
-  bool found = false;
   cluster.run([&] {
     Threads programs(cluster.loop());
     keep_sessions(cluster, programs, 100, 1h);
@@ -180,10 +176,8 @@ TEST_P(AllMove, NorDoesACrowdThatHasJustBeenKilled) {
     programs.cancel();
     cluster.loop().sleep_for(2s);
     move_with_old_seeds(cluster, cluster.names(Role::server));
-    found = cluster.eventually([&] { return cluster.waiting_for().empty(); }, 5s);
+    cluster.wait_until_serving(5s);
   });
-  if (!found)
-    GTEST_SKIP() << "expected failure: a dead crowd hides a live session from servers that all move";
 }
 
 TEST_P(AllMove, OnlyAFewOfACrowdMustShowThatTheyLast) {

@@ -153,7 +153,9 @@ bool new_node_finds_them(uint64_t seed, Duration age_of_cluster) {
     move_all_at_once(cluster, true);
     cluster.on("w0", [&](Client& client) {
       client.timeout = 5s;
-      found = ask_root(client).has_value();
+      const auto root = ask_root(client);
+      found = root.has_value();
+      EXPECT_TRUE(found || failed_with(root, Code::unavailable));
     });
   });
   return found;

@@ -113,6 +113,7 @@ class MapLocator final : public Locator {
   }
 
   uint64_t token() const override { return token_; }
+  void take_nodes_token() override { token_ |= kMarkOfANode; }
 
   void present(const Capability& pass) override { pass_ = PresentedPass(pass); }
   const Capability* pass_for(const Port& port) const override {
@@ -354,7 +355,7 @@ class MapLocator final : public Locator {
   // The addresses that servers have moved away from, latest first.
   std::deque<Address> vacated_;
   // Its first two bytes are 0, so that on a server the packet goes to the first loop.
-  uint64_t token_ = 1 + loop_.random_below((uint64_t{1} << 48) - 1);
+  uint64_t token_ = 2 + 2 * loop_.random_below((uint64_t{1} << 47) - 1);
   Semaphore one_query_;
   Points points_;
   Signal map_changed_{loop_};

@@ -45,6 +45,10 @@ class Locator : public Resolver {
 
   // For `MapQuery::token`.
   virtual uint64_t token() const = 0;
+  // Takes a token which tells the servers that this session is a node's, and so will last.
+  virtual void take_nodes_token() = 0;
+  static bool is_nodes_token(uint64_t token) { return (token & kMarkOfANode) == kMarkOfANode; }
+  static constexpr uint64_t kMarkOfANode = 0xff;
 
   // From now on every call shows this pass, as `SessionOptions::pass` says.
   virtual void present(const Capability& pass) = 0;

@@ -121,7 +121,9 @@ std::vector<const Acquaintances::Known*> Acquaintances::watchers() const {
 proto::Acquaintances Acquaintances::sample() const {
   std::vector<const Known*> all = watchers();
   const auto chosen = all.begin() + std::min<ptrdiff_t>(kSampleSize, std::ssize(all));
-  std::ranges::partial_sort(all, chosen, std::greater(), &Known::lasted);
+  std::ranges::partial_sort(all, chosen, std::greater(), [](const Known* known) {
+    return std::pair(Locator::is_nodes_token(known->record.token()), known->lasted);
+  });
   proto::Acquaintances few;
   for (auto each = all.begin(); each != chosen; ++each) *few.add_all() = (*each)->record;
   return few;
