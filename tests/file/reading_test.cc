@@ -103,7 +103,7 @@ TEST(Reading, APrefetchBringsVerdictsToASessionThatHasNoMapYet) {
 }
 
 TEST(Reading, APrefetchPassesOverASilentHolderInAFewRoundTrips) {
-  for (const uint64_t seed : seeds(9)) {
+  for (const uint64_t seed : seeds(12)) {
     SCOPED_TRACE(seed);
     SimCluster cluster(seed, {.servers = 8});
     cluster.run([&] {
@@ -125,6 +125,21 @@ TEST(Reading, APrefetchPassesOverASilentHolderInAFewRoundTrips) {
       EXPECT_GT(cluster.world().total("file_batches_split_total"), 0);
     });
   }
+}
+
+TEST(Reading, AFileThatIsReadAsItArrivesIsNotTakenForDamaged) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Fresh reader(cluster);
+    must(parallel_for(cluster.loop(), 1000, 8, [&](size_t index) -> Result<void> {
+      const Saved saved = save(cluster.client(), index, 100);
+      cluster.loop().sleep_for(1us * cluster.loop().random_below(3000));
+      EXPECT_TRUE(reads_as(reader.client(), saved.file, saved.data));
+      return {};
+    }));
+    cluster.loop().sleep_for(1s);
+    EXPECT_EQ(cluster.world().total("file_blobs_mended_total"), 0);
+  });
 }
 
 TEST(Reading, ScatteredReadsBringAWholeProgramOnceThatIsCheaper) {

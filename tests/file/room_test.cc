@@ -74,16 +74,14 @@ TEST(Room, ThirdCopiesGiveWayToASaveThatFitsNoSingleDisk) {
 }
 
 TEST(Room, ASaveThatIsLargerThanEveryDiskIsRefusedAtOnce) {
-  bool at_once = false;
   Racked all(5, 3, 1);
   for (const size_t server : {0, 1, 2}) limit_disks(all, server, 1, 3 * kChunk);
   all.cluster.run([&] {
     all.fill(1);
     const Instant started = all.cluster.loop().now();
     EXPECT_CODE(Files(all.cluster.client()).create(Bytes(random_bytes(1000, 3 * kChunk))), Code::no_space);
-    at_once = all.cluster.loop().now() < started + 5s;
+    EXPECT_LT(all.cluster.loop().now() - started, 5s);
   });
-  if (!at_once) GTEST_SKIP() << "expected failure: it first waits for young third copies to give way";
 }
 
 TEST(Room, ARetiringDiskGivesUpAThirdCopyThatFitsNowhere) {
@@ -121,16 +119,14 @@ TEST(Room, SavesGoRoundADiskThatShowsRoomAndRefusesEveryWrite) {
 }
 
 TEST(Room, SavesGoRoundHungDisksAtOnce) {
-  bool at_once = false;
   Racked all(8, 3, 2);
   all.cluster.run([&] {
     all.fill(3);
     for (DiskRack& rack : all.racks) rack.disk(0).stall(1min);
     const Instant started = all.cluster.loop().now();
     all.save_more(9);
-    at_once = all.cluster.loop().now() < started + 5s;
+    EXPECT_LT(all.cluster.loop().now() - started, 5s);
   });
-  if (!at_once) GTEST_SKIP() << "expected failure: a save waits until a hung disk has been given up";
 }
 
 TEST(Room, ANewDiskIsUsedInTheBayOfOneThatStillHangs) {

@@ -1,7 +1,8 @@
-// Links between servers are cut. Every group keeps a majority, so calls must go on.
+// Links to servers are cut. Every group keeps a majority, so calls must go on.
 
 #include "support/sim_cluster.h"
 #include "wick/files.h"
+#include "wick/jobs.h"
 #include "wick/names.h"
 
 namespace wick::test {
@@ -206,6 +207,32 @@ TEST(CutOffLeader, DoesNotKeepASaveFromItsSuccessor) {
       Threads saves(loop);
       for (int count = 0; count < 30; ++count, loop.sleep_for(10ms)) saves.spawn(save);
       saves.join();
+      cluster.world().heal();
+    }
+  });
+}
+
+TEST(CutOffLeader, NorDoesItFailASubmission) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Loop& loop = cluster.loop();
+    const auto submit = [&] {
+      const Instant began = loop.now();
+      EXPECT_OK(Jobs(cluster.client()).submit({{"true"}}, {}));
+      EXPECT_LT((loop.now() - began) / 1ms, 2500);
+    };
+    for (int round = 0; round < 10; ++round) {
+      submit();
+      loop.sleep_for(10s + round * 13ms);
+      sim::Machine& leader = cluster.machine(cluster.leader(kRunGroup));
+      for (const std::string& name : cluster.names(Role::server)) {
+        if (&cluster.machine(name) == &leader) continue;
+        cluster.world().cut_link(leader, cluster.machine(name));
+        cluster.world().cut_link(cluster.machine(name), leader);
+      }
+      Threads submissions(loop);
+      for (int count = 0; count < 30; ++count, loop.sleep_for(10ms)) submissions.spawn(submit);
+      submissions.join();
       cluster.world().heal();
     }
   });

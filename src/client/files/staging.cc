@@ -137,8 +137,10 @@ Result<Race> Staging::plan_race(size_t more_bytes) {
 
 Result<void> Staging::race_to_store(const Race& race, const Holders::Ask& attempt) {
   Result<void> stored = holders_.race(race, attempt);
-  if (!stored && stored.error().message == kMakingRoom) stored.error().code = Code::no_space;
-  return stored;
+  if (stored || stored.error().message != kMakingRoom) return stored;
+  return fail(
+      Code::no_space,
+      "the disks are full; third copies are giving way, which helps only if the file fits on one disk");
 }
 
 Staging::Copy& Staging::copy_at(const Candidate& holder) {

@@ -1,11 +1,11 @@
 #include "servers/catalogue/catalogue_services.h"
 
-#include "client/leases/permits.h"
 #include "protocol/safety_times.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/placer.h"
 #include "servers/catalogue/third_copies.h"
+#include "servers/common/pass_check.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
 
@@ -47,8 +47,7 @@ Result<void> FileObjects::verify(Call& call) {
   if (call.operation == kHoldCall) return {};
   if (call.operation == kCreateCall) {
     // By then a leader that is cut off has stepped down.
-    return busy_if_silent(context_.session.permits().check(call.capability, ObjectKind::file_pass, kWrite,
-                                                           context_.loop().now() + 2 * kPromise));
+    return check_pass(context_, call.capability, ObjectKind::file_pass, kWrite);
   }
   if (call.capability.port == group_.port() && kind_of(call.object()) == ObjectKind::directory) {
     WICK_TRY(call.server->verify(call.capability));

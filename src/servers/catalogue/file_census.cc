@@ -1,7 +1,7 @@
 #include "servers/catalogue/file_census.h"
 
-#include "client/leases/permits.h"
 #include "servers/catalogue/debts.h"
+#include "servers/common/pass_check.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
 
@@ -13,8 +13,7 @@ constexpr size_t kPageSize = 1024;
 }  // namespace
 
 Result<void> FileCensus::verify(Call& call) {
-  return busy_if_silent(context_.session.permits().check(call.capability, ObjectKind::admin_pass, kRead,
-                                                         context_.loop().now() + kPermitTime));
+  return check_pass(context_, call.capability, ObjectKind::admin_pass, kRead);
 }
 
 Result<proto::FileNumbers> FileCensus::list_doubted(Call& /*call*/, const proto::FileNumbers& request) {

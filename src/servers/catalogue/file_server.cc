@@ -1,6 +1,5 @@
 #include "servers/catalogue/file_server.h"
 
-#include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "protocol/record.h"
 #include "protocol/safety_times.h"
@@ -15,7 +14,7 @@
 #include "servers/catalogue/recount.h"
 #include "servers/catalogue/third_copies.h"
 #include "servers/common/growth.h"
-#include "servers/common/silence.h"
+#include "servers/common/pass_check.h"
 #include "servers/storage/compactor.h"
 #include "servers/storage/disk_bays.h"
 #include "servers/storage/drainer.h"
@@ -166,7 +165,11 @@ class HostedFiles : public FileServer, private Catalogue {
     });
   }
 
-  bool checked() const { return audit_.has_checked() && repairer_.has_checked(); }
+  // Nobody can tell what a disk holds that does not answer.
+  bool checked() const {
+    return audit_.has_checked() && repairer_.has_checked() &&
+           std::ranges::none_of(shelves_.all(), &files::Shelf::is_suspect);
+  }
   uint64_t lacking() const { return audit_.missing() + repairer_.unmended(); }
   const files::FileTable& table_of(GroupId group) const { return groups_.at(group - kFirstNameGroup)->table; }
 
@@ -179,9 +182,7 @@ class HostedFiles : public FileServer, private Catalogue {
   }
 
   Result<std::string> admit(GroupId group, const Capability& file_pass, const Upload& upload) override {
-    // This leader may have been cut off and deposed, so it soon lets the caller look for its successor.
-    WICK_TRY(busy_if_silent(context_.session.permits().check(file_pass, ObjectKind::file_pass, kWrite,
-                                                             loop_.now() + 2 * kPromise)));
+    WICK_TRY(check_pass(context_, file_pass, ObjectKind::file_pass, kWrite));
     WICK_TRY(await_fences(group));
     proto::UploadProof proof;
     if (!proof.ParseFromString(upload.proof)) return fail(Code::invalid, "the upload's proof is malformed");

@@ -7,9 +7,9 @@
 #include "client/leases/permits.h"
 #include "replica/leases/lease_table.h"
 #include "servers/common/growth.h"
+#include "servers/common/pass_check.h"
 #include "servers/common/removals.schema.h"
 #include "servers/common/removals.wick.h"
-#include "servers/common/silence.h"
 
 namespace wick {
 namespace {
@@ -36,8 +36,7 @@ Result<uint64_t> admit_pass(const ServerContext& context, const Capability& pass
   if (!is_pass(pass) || !pass.allows(kWrite))
     return fail(Code::bad_capability, "the call shows no login of this cluster");
   if (!is_valid_by_its_hash(context, pass)) {
-    WICK_TRY(busy_if_silent(
-        context.session.permits().check(pass, kind_of(pass.object), 0, context.loop().now() + kPatience)));
+    WICK_TRY(check_pass(context, pass, kind_of(pass.object), 0));
   }
   WICK_TRY(require_not_removed(context, sequence_of(pass.object)));
   return sequence_of(pass.object);

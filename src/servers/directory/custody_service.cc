@@ -1,7 +1,7 @@
 #include "servers/directory/custody_service.h"
 
-#include "client/leases/permits.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/pass_check.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
@@ -31,8 +31,7 @@ proto::Granted granted(const Capability& capability) {
 
 Result<void> CustodyService::verify(Call& call) {
   if (names_.keys().require_server(call.capability)) return {};
-  return busy_if_silent(names_.context().session.permits().check(
-      call.capability, ObjectKind::admin_pass, kAllRights, names_.loop().now() + kPeerTimeout));
+  return check_pass(names_.context(), call.capability, ObjectKind::admin_pass, kAllRights);
 }
 
 Result<proto::Inspection> CustodyService::inspect_own(uint64_t object) {

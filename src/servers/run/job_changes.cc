@@ -3,13 +3,12 @@
 #include <fmt/format.h>
 
 #include "client/leases/passes.h"
+#include "servers/common/pass_check.h"
 #include "servers/run/submission.h"
 #include "servers/run/wranglers.h"
 
 namespace wick::run {
 namespace {
-
-constexpr Duration kPassCheckTime = 5s;
 
 Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto::JobChange& change,
                                          uint64_t caller) {
@@ -25,9 +24,8 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
   } else {
     const Capability pass =
         WICK_TRY(Capability::from_wire(everyone ? change.admin_pass() : change.run_pass()));
-    WICK_TRY(farm.context.session.permits().check(pass,
-                                                  everyone ? ObjectKind::admin_pass : ObjectKind::run_pass,
-                                                  kWrite, farm.context.loop().now() + kPassCheckTime));
+    WICK_TRY(
+        check_pass(farm.context, pass, everyone ? ObjectKind::admin_pass : ObjectKind::run_pass, kWrite));
     if (!everyone) order.set_account(sequence_of(pass.object));
   }
   if (change.has_time_limit_ms()) order.set_time_limit_ms(change.time_limit_ms());

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "client/leases/passes.h"
-#include "client/leases/permits.h"
 #include "protocol/process_objects.h"
 #include "protocol/request_limits.h"
+#include "servers/common/pass_check.h"
 #include "servers/run/job_changes.h"
 #include "servers/run/keys.h"
 #include "servers/run/logs.h"
@@ -18,7 +18,6 @@ namespace wick::run {
 namespace {
 
 constexpr Duration kLongestWait = 20s;
-constexpr Duration kPassCheckTime = 5s;
 
 template <typename Reply>
 Result<Reply> once_committed(Farm& farm, Reply reply) {
@@ -41,7 +40,7 @@ Result<void> JobService::verify(Call& call) {
     if (kind == ObjectKind::job) return RunService::verify(call);
     return fail(Code::bad_capability, "that is neither a job nor a pass for the run service");
   }
-  return context_.session.permits().check(call.capability, kind, 0, context_.loop().now() + kPassCheckTime);
+  return check_pass(context_, call.capability, kind, 0);
 }
 
 Result<JobService::Subject> JobService::subject(const Call& call) {

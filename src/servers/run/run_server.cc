@@ -1,9 +1,9 @@
 // Puts the run service together, and serves its processors.
 #include "servers/run/run_server.h"
 
-#include "client/leases/permits.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
+#include "servers/common/pass_check.h"
 #include "servers/common/shared_settings.h"
 #include "servers/run/job_service.h"
 #include "servers/run/logs.h"
@@ -20,8 +20,7 @@ class PoolService : public proto::PoolService {
 
  private:
   Result<void> verify(Call& call) override {
-    return context_.session.permits().check(call.capability, ObjectKind::pool_pass, 0,
-                                            context_.loop().now() + 5s);
+    return check_pass(context_, call.capability, ObjectKind::pool_pass, 0);
   }
 
   Result<proto::Orders> pulse(Call& call, const proto::Heartbeat& heartbeat) override {

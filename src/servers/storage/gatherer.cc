@@ -127,6 +127,9 @@ Result<void> Gatherer::copy(const Indexed& line, Shelf& from, Shelf& to, Need ne
 }
 
 Result<ShelfPointer> Gatherer::gather(const BlobId& blob, Parts& parts, uint64_t more, Need need) {
+  if (need == Need::ordinary && shelves_.is_settled() && shelves_.largest_capacity() > 0 &&
+      more > shelves_.largest_capacity())
+    return fits_no_disk();
   if (parts.empty()) return shelves_.choose_any(more, need);
   if (const Shelf& shelf = *parts.front().shelf;
       parts.size() == 1 && (shelf.takes(more, need) || (shelves_.size() == 1 && !shelf.retiring)))

@@ -15,6 +15,7 @@ constexpr Duration kLargeUploadIdleTime = 72h;
 constexpr Duration kThirdReceiptLife = 5s;
 // This ends well before a silent writer's holders are no longer counted, so an upload is always in one count.
 constexpr Duration kTendedFor = kSealedIdleTime - 10s;
+constexpr Duration kLookForAHangEvery = 200ms;
 constexpr size_t kMaxUploads = 1 << 20;
 constexpr size_t kTidyPage = 256;
 constexpr size_t kRowsPerTurn = 1024;
@@ -255,10 +256,35 @@ Result<void> Holdings::append(Shelf& shelf, std::vector<Record> records, Lane la
   return appended;
 }
 
+// The write goes on by itself if its disk hangs, and the writer tries again, which finds another disk. Should
+// it ever end, its records are like those of a call that came twice.
+Result<void> Holdings::append_unless_hung(const ShelfPointer& shelf, std::vector<Record> records, Lane lane,
+                                          Need need) {
+  if (!shelf->disk || shelves_.size() == 1 || lane == Lane::background)
+    return append(*shelf, std::move(records), lane, need);
+  struct Write {
+    Signal ended;
+    std::optional<Result<void>> result = std::nullopt;
+
+    explicit Write(Loop& loop) : ended(loop) {}
+  };
+  const auto write = std::make_shared<Write>(loop_);
+  writes_.spawn([=, this, records = std::move(records)]() mutable {
+    write->result = append(*shelf, std::move(records), lane, need);
+    write->ended.notify_all();
+  });
+  while (
+      !write->ended.wait_for([&] { return write->result.has_value(); }, loop_.now() + kLookForAHangEvery)) {
+    if (shelf->is_suspect() && shelves_.choose(kChunkSize, need))
+      return fail(Code::unavailable, "one of a server's disks does not answer");
+  }
+  return *write->result;
+}
+
 Result<void> Holdings::put(const BlobId& blob, std::span<const Chunk> chunks, Need need, Lane lane) {
   WICK_TRY(keep(blob));
   const ShelfPointer shelf = WICK_TRY(shelf_for_chunks(blob, room_for(chunks), need));
-  WICK_TRY(append(*shelf, records_of(blob, chunks), lane, need));
+  WICK_TRY(append_unless_hung(shelf, records_of(blob, chunks), lane, need));
   ++puts_;
   chunks_put_.notify_all();
   return {};
@@ -332,7 +358,9 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   note_stamp(stamp);
   // On a further disk, the root joins its chunks.
   if (home->disk && lane == Lane::quick && size > kChunkSize) lane = Lane::bulk;
-  WICK_TRY(append(*home, std::move(records), lane, need));
+  // A root must not be written late, once the chunks that are here have gone elsewhere.
+  WICK_TRY(parts.empty() ? append_unless_hung(home, std::move(records), lane, need)
+                         : append(*home, std::move(records), lane, need));
   if (home->latecomers && !parts.empty() && size > kChunkSize) home->latecomers->push_back(summary);
   if (const auto writer = writers_.find(blob); writer != writers_.end()) {
     writer->second.sealed = true;

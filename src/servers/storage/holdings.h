@@ -129,6 +129,8 @@ class Holdings {
   std::invoke_result_t<Look, Shelf&> search(const BlobId& blob, const Look& look);
   Result<ShelfPointer> shelf_for_chunks(const BlobId& blob, uint64_t bytes, Need need);
   Result<void> append(Shelf& shelf, std::vector<Record> records, Lane lane, Need need);
+  Result<void> append_unless_hung(const ShelfPointer& shelf, std::vector<Record> records, Lane lane,
+                                  Need need);
   Result<void> erase_gathered(const BlobId& blob, Parts& parts, Shelf& home);
   void sweep_writers(const std::function<void(const Writer&)>& visit);
   Result<void> check_tree(Shelf& shelf, const BlobSummary& blob, const Bytes& root,
@@ -158,6 +160,7 @@ class Holdings {
   Signal chunks_put_{loop_};
   std::vector<Trail> trails_ = std::vector<Trail>(1 << 14);
   Gatherer gatherer_{loop_, shelves_};
+  Threads writes_{loop_};
 };
 
 }  // namespace wick::files

@@ -1,11 +1,10 @@
 #include "servers/storage/scrubber_service.h"
 
-#include "client/leases/permits.h"
+#include "servers/common/pass_check.h"
 
 namespace wick::files {
 namespace {
 
-constexpr Duration kPassCheckTime = 2s;
 // A request that has been forgotten only starts another pass.
 constexpr size_t kMostRequests = 64;
 
@@ -13,8 +12,7 @@ constexpr size_t kMostRequests = 64;
 
 Result<void> Scrubber::verify(Call& call) {
   if (context_.keys.require_server(call.capability)) return {};
-  return context_.session.permits().check(call.capability, ObjectKind::admin_pass, kWrite,
-                                          context_.loop().now() + kPassCheckTime);
+  return check_pass(context_, call.capability, ObjectKind::admin_pass, kWrite);
 }
 
 Result<proto::ScrubState> Scrubber::scrub(Call& /*call*/, const proto::ScrubRequest& request) {

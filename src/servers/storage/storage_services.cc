@@ -229,6 +229,16 @@ Result<proto::ProbeReply> Storage::probe(Call& /*call*/, const proto::Nothing& /
   return reply;
 }
 
+// A reader often comes just before a small file does, which is no damage.
+template <typename Read>
+std::invoke_result_t<Read> Storage::reporting_damage(const BlobId& blob, const Read& read) {
+  auto first = read();
+  if (first || first.error().code != Code::corrupt || !holdings_.is_sealed(blob).value_or(true)) return first;
+  auto again = read();
+  if (!again) repairer_.report(blob);
+  return again;
+}
+
 // Checks the capability, and that the blob is that file's.
 Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
   const Capability capability = WICK_TRY(Capability::from_wire(request.capability()));
@@ -237,26 +247,23 @@ Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
   WICK_TRY(permit(capability, ObjectKind::file, kRead));
   WICK_TRY(owners_.require(blob, capability.object, request.tag(), context_.loop().now() + kPermitTime));
   if (!request.has_child()) return std::pair(blob, hash);
-  const Result<Bytes> node = holdings_.read_verified(blob, hash);
-  if (!node && node.error().code == Code::corrupt) repairer_.report(blob);
-  return std::pair(blob, WICK_TRY(child_hash(WICK_TRY(Result<Bytes>(node)), request.child())));
+  const Bytes node = WICK_TRY(reporting_damage(blob, [&] { return holdings_.read_verified(blob, hash); }));
+  return std::pair(blob, WICK_TRY(child_hash(node, request.child())));
 }
 
 Result<Bytes> Storage::read_chunk(const ChunkId& chunk, const proto::ReadRequest& request) {
   const auto& [blob, hash] = chunk;
   if (request.complaint()) leaf_hashes_.forget(blob, hash);
   const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves());
-  Result<Bytes> bytes = request.complaint() ? holdings_.read_verified(blob, hash)
-                                            : holdings_.read(blob, hash, DiskPriority::read, part);
-  if (!bytes && bytes.error().code == Code::corrupt) repairer_.report(blob);
+  Result<Bytes> bytes = reporting_damage(blob, [&] {
+    return request.complaint() ? holdings_.read_verified(blob, hash)
+                               : holdings_.read(blob, hash, DiskPriority::read, part);
+  });
   return request.complaint() ? Bytes() : bytes;
 }
 
 Result<LeafHashCache::Vouched> Storage::vouch_for(const ChunkId& chunk) {
-  const auto& [blob, hash] = chunk;
-  Result<LeafHashCache::Vouched> hashes = leaf_hashes_.get(blob, hash);
-  if (!hashes && hashes.error().code == Code::corrupt) repairer_.report(blob);
-  return hashes;
+  return reporting_damage(chunk.first, [&] { return leaf_hashes_.get(chunk.first, chunk.second); });
 }
 
 // Spreads reads over turns of the loop. A job asks for many megabytes at once, and while those were being

@@ -38,6 +38,8 @@ class Storage : public proto::StorageService {
   Result<std::span<const Chunk>> await_others(const BlobId& blob, std::span<const Chunk> chunks,
                                               std::span<const Hash> awaited);
   Result<void> permit(const Capability& capability, ObjectKind kind, Rights needed);
+  template <typename Read>
+  std::invoke_result_t<Read> reporting_damage(const BlobId& blob, const Read& read);
   Result<ChunkId> identify(const proto::ChunkRequest& request);
   std::vector<Result<ChunkId>> identify_all(const proto::ReadRequest& request);
   Result<proto::PeerAdvice> advise(const Call& call, const proto::ReadRequest& request,

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
-#include "client/leases/permits.h"
+#include "servers/common/pass_check.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -22,8 +22,7 @@ constexpr Duration kLongestWait = 3s;
 
 Result<void> ClaimService::verify(Call& call) {
   if (call.operation != kLockCall && call.operation != kCallOffCall) return {};
-  return busy_if_silent(names_.context().session.permits().check(call.capability, ObjectKind::file_pass, 0,
-                                                                 names_.loop().now() + kPeerTimeout));
+  return check_pass(names_.context(), call.capability, ObjectKind::file_pass, 0);
 }
 
 Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& request) {
