@@ -152,6 +152,10 @@ TEST(Stalls, NorADirectoryWhereATreeWasRenamedAway) {
         must(names.rename(names.at("/shot"), names.at("/shot.old")));
         ASSERT_FALSE(stall_a_group(cluster).empty());
         made = names.mkdir(names.at("/shot")).has_value();
+        EXPECT_OK(names.mkdir(names.at("/another")));
+        cluster.world().heal();
+        cluster.wait_until_serving();
+        names.make("/shot");
       },
       {.servers = 7});
   if (!made) GTEST_SKIP() << "expected failure: a vacated name waits while any name group has no leader";

@@ -1,6 +1,6 @@
 // Seeded saves, edits, scrubs and retirements, among failed syncs, old disks, restarts and reboots.
 // Afterwards the cluster must come to rest, and every copy that it counts must outlast a cold start with no
-// help.
+// help. Each seed draws only some kinds of fault, since with all of them one tends to undo another's harm.
 #include "file/disk_rack.h"
 #include "platform/random.h"
 
@@ -10,16 +10,35 @@ namespace {
 constexpr size_t kServers = 3;
 constexpr int kSteps = 14;
 
+enum class Fault : uint8_t {
+  failed_syncs_of_volumes,
+  failed_syncs_of_logs,
+  old_disks,
+  retirement,
+  small_disk
+};
+constexpr uint64_t kKindsOfFault = 5;
+
 class ColdFaults {
  public:
   explicit ColdFaults(uint64_t seed) : all_(seed, kServers, 1), random_(seed) {
     if (shares_a_machine_) cluster_.config("s1").machine = "s0";
+    do {
+      faults_.push_back(static_cast<Fault>(random_.below(kKindsOfFault)));
+    } while (random_.chance(0.5));
   }
 
   void run() {
+    SCOPED_TRACE("faults: " + testing::PrintToString(faults_));
     cluster_.run([&] {
+      // Third copies hide many a loss, and an index is flushed only once it has much to list.
+      if (random_.chance(0.5)) strike(Fault::small_disk);
       save_some();
-      for (int step = 0; step < kSteps; ++step) take_step();
+      if (random_.chance(0.7)) save(cluster_.client(), random_.next(), 140 * kChunk);
+      for (int step = 0; step < kSteps && !testing::Test::HasFailure(); ++step) {
+        take_step();
+        check_machines();
+      }
       set_pool_full(false);
       check();
     });
@@ -34,9 +53,9 @@ class ColdFaults {
   }
 
   void save_some() {
-    const size_t size = std::array<size_t, 3>{40'000, 200'000, 2 * kChunk + 9}[random_.below(3)];
-    for (size_t bytes = 0; bytes < (3 << 20); bytes += size)
-      all_.saved.push_back(save(cluster_.client(), random_.next(), size));
+    constexpr std::array<size_t, 3> kSizes = {40'000, 200'000, 2 * kChunk + 9};
+    for (size_t bytes = 0; bytes < (3 << 20); bytes += all_.saved.back().data.size())
+      all_.saved.push_back(save(cluster_.client(), random_.next(), kSizes[random_.below(kSizes.size())]));
   }
 
   void destroy_some() {
@@ -54,6 +73,7 @@ class ColdFaults {
 
   void visit_old_disks() {
     const auto shelved = [&](size_t server) -> auto& { return all_.racks[server].disk(kSteps + 1); };
+    save_some();
     for (size_t server = 0; server < kServers; ++server) disk(server).remember();
     save_some();
     edit_one();
@@ -79,9 +99,39 @@ class ColdFaults {
     rack.unlist(old);
   }
 
+  // Nothing can be committed meanwhile, so whoever runs the cluster soon makes room, with or without a
+  // restart.
+  void fail_syncs_of_logs() {
+    const auto set_full = [&](bool full) {
+      for (const std::string& name : cluster_.names(Role::server))
+        dynamic_cast<sim::MemoryDisk&>(cluster_.machine(name).disk())
+            .set_pool_full(full && random_.chance(0.9));
+    };
+    set_full(true);
+    const std::string data = random_bytes(random_.next(), 1 + random_.below(60'000));
+    Client client = cluster_.client();
+    client.timeout = 20ms * (1 << random_.below(6));
+    if (const Result<File> file = Files(client).create(Bytes(data)))
+      all_.saved.push_back({*file, data});
+    random_.chance(0.7) ? all_.restart(random_.chance(0.3), [&] { set_full(false); }) : set_full(false);
+    cluster_.loop().sleep_for(5s);
+  }
+
+  void strike(Fault fault) {
+    if (fault == Fault::failed_syncs_of_volumes) set_pool_full(true);
+    if (fault == Fault::failed_syncs_of_logs) fail_syncs_of_logs();
+    if (fault == Fault::old_disks) visit_old_disks();
+    if (fault == Fault::retirement) replace_disk(random_.below(2));
+    if (fault == Fault::small_disk && all_.racks[2].becomes(0, proto::DiskState::WORKING)) {
+      disk(2).set_capacity(all_.racks[2].stored(0) * (10 + random_.below(4)) / 10 + kChunk);
+      cluster_.loop().sleep_for(static_cast<int64_t>(random_.below(60)) * 1s);
+    }
+  }
+
   void take_step() {
-    const uint64_t kind = random_.below(is_pool_full_ ? 5 : 11);
-    if (kind == 0 || kind >= 10) set_pool_full(!is_pool_full_);
+    const uint64_t kind = is_pool_full_ ? random_.below(5) : 1 + random_.below(10);
+    if (kind == 0) set_pool_full(false);
+    if (kind > 6) strike(faults_[random_.below(faults_.size())]);
     // While no save fits, people mostly remove files.
     if (kind == 1 || (is_pool_full_ && random_.chance(0.5))) destroy_some();
     if (kind == 2) all_.restart(false, [&] { set_pool_full(false); });
@@ -91,11 +141,18 @@ class ColdFaults {
     }
     if (kind == 5) save_some();
     if (kind == 6) edit_one();
-    if (kind == 7) visit_old_disks();
-    if (kind == 8) replace_disk(random_.below(2));
-    if (kind == 9 && all_.racks[2].becomes(0, proto::DiskState::WORKING))
-      disk(2).set_capacity(all_.racks[2].stored(0) * 6 / 5 + kChunk);
     cluster_.loop().sleep_for(static_cast<int64_t>(random_.below(15)) * 1s);
+  }
+
+  void check_machines() {
+    for (size_t index = 0; shares_a_machine_ && index < all_.saved.size(); ++index) {
+      const File& file = all_.saved[index].file;
+      if (std::ranges::count(holders_of(cluster_, file), "s2") > 0) {
+        spread_.insert(file.capability.object);
+      } else {
+        ASSERT_FALSE(spread_.contains(file.capability.object)) << "a file is left on one machine";
+      }
+    }
   }
 
   void check() {
@@ -110,23 +167,23 @@ class ColdFaults {
     all_.restart(true);
     ASSERT_TRUE(becomes_whole(cluster_));
     EXPECT_EQ(all_.count("file_bytes_restored_total"), restored);
+    EXPECT_EQ(all_.count("replica_damaged_logs_total"), 0);
     expect_two_good_copies(cluster_, all_.saved);
-    for (const Saved& file : all_.saved) {
-      EXPECT_TRUE(!shares_a_machine_ || all_.count("file_third_copies_dropped_total") == 0 ||
-                  std::ranges::count(holders_of(cluster_, file.file), "s2") > 0);
-    }
+    check_machines();
   }
 
   Racked all_;
   SimCluster& cluster_ = all_.cluster;
   Random random_;
-  bool shares_a_machine_ = random_.chance(0.3);
+  bool shares_a_machine_ = random_.chance(0.5);
   bool is_pool_full_ = false;
   std::array<size_t, kServers> bays_{};
+  std::vector<Fault> faults_;
+  std::set<uint64_t> spread_;  // The files that have been on two machines.
 };
 
 TEST(ColdFaults, EveryCountedCopyOutlastsAColdStart) {
-  for (const uint64_t seed : seeds(2)) {
+  for (const uint64_t seed : seeds(4)) {
     SCOPED_TRACE(seed);
     ColdFaults(seed).run();
   }

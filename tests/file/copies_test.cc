@@ -163,7 +163,10 @@ TEST(Copies, SpaceComesBackWhileAnotherGroupIsDown) {
     ASSERT_EQ(dead.size(), 3);
     for (const std::string& name : dead) cluster.kill(name);
     ASSERT_OK(object::destroy(client.session.kernel(), saved.file.capability, client.deadline()));
-    came_back = becomes(cluster, [&] { return volume_bytes(cluster, holder) < saved.data.size(); });
+    const auto is_back = [&] { return volume_bytes(cluster, holder) < saved.data.size(); };
+    came_back = becomes(cluster, is_back);
+    for (const std::string& name : dead) cluster.start(name);
+    EXPECT_TRUE(becomes(cluster, is_back));
   });
   if (!came_back) GTEST_SKIP() << "expected failure: no space comes back while any name group is down";
 }

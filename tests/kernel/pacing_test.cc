@@ -3,6 +3,7 @@
 
 #include "kernel/rig.h"
 #include "platform/urgency.h"
+#include "support/seeds.h"
 
 namespace wick::testing {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 struct Crowding {
   int clients = 0;
   Duration work{};  // For each call, besides its packets.
+  uint64_t seed = test::seeds(1).front();
 
   friend void PrintTo(const Crowding& crowding, std::ostream* out) {
     *out << crowding.clients << "-clients-" << crowding.work / 1us << "us";
@@ -88,7 +90,7 @@ class Pacing : public ::testing::TestWithParam<Crowding> {
     return spell;
   }
 
-  Rig rig_;
+  Rig rig_{GetParam().seed};
   sim::Machine& server_;
   double load_ = 0.5;
   Instant steady_since_;
@@ -110,6 +112,26 @@ TEST_P(Pacing, JobsTakeAtMostTwiceAsLongAndTheCrowdGetsTheRest) {
     done_ = true;
   });
 }
+
+class UnluckyPacing : public Pacing {};
+
+TEST_P(UnluckyPacing, JobsStillTakeAtMostTwiceAsLong) {
+  add_crowd(Urgency::background);
+  add_jobs(Urgency::running_job);
+  Spell usual;
+  Spell overloaded;
+  rig_.run([&] {
+    usual = offer(0.5);
+    overloaded = offer(2);
+    done_ = true;
+  });
+  ASSERT_GT(overloaded.served, 0.7);
+  ASSERT_LT(overloaded.p99, 5 * usual.p99);
+  if (overloaded.p99 >= 2 * usual.p99)
+    GTEST_SKIP() << "expected failure: a crowd of dear calls makes the slowest jobs up to four times as slow";
+}
+
+INSTANTIATE_TEST_SUITE_P(Crowds, UnluckyPacing, ::testing::Values(Crowding{250, 100us, 5}));
 
 TEST_P(Pacing, TheLowestClassIsStillServedWhenJobsAloneAreTooMany) {
   add_crowd(Urgency::running_job);

@@ -156,20 +156,22 @@ class RulesTest(MountTest):
         mount, folder = self.new_mount("w0", "--timeout", "1s")
         self.addCleanup(mount.process.kill)  # It would exit with "outcome unknown".
         (self.a / "errors").write_text("old")
-        writer = subprocess.Popen(["bash", "-c", "exec 2> errors 3>> log 4>> replaced; echo; read; "
-                                   "for file in 2 3 4; do echo logged >& $file; done; kill -9 $$"],
+        writer = subprocess.Popen(["bash", "-c", "exec 2> errors 3>> log 4>> replaced 5>> rewritten; echo; "
+                                   "read; for file in 2 3 4 5; do echo logged >& $file; done; kill -9 $$"],
                                   cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert writer.stdout
         writer.stdout.readline()
         self.cluster.run("fault", "partition", "w0")
         try:
             writer.communicate(b"\n")
-            shell("printf later > new; mv new replaced", self.b)
+            shell("printf later > new; mv new replaced; printf later > rewritten", self.b)
         finally:
             self.cluster.run("fault", "heal")
         eventually(lambda: shell("cat errors log || true", self.b) == "logged\nlogged\n")
         eventually(lambda: self.unfinished("replaced") == [b"logged\n"])
         self.assertEqual((self.b / "replaced").read_text(), "later")
+        eventually(lambda: ((self.b / "rewritten").read_text(), self.unfinished("rewritten"))
+                   in [("later", [b"logged\n"]), ("laterlogged\n", [])])
 
     def test_a_jobs_output_and_later_changes_wait_for_its_closes(self) -> None:
         script = "for n in {1..30}; do head -c 3M /dev/zero > f$n; mkdir d$n; echo $n > g$n; echo $n; done"

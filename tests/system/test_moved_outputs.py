@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from cluster import SANITIZED, eventually, pids_of
+from cluster import SANITIZED, eventually, known_bug, pids_of
 from mounts import MountTest, shell
 
 MANY_LINKS = "mkdir many; seq 66000 | xargs ln -s -t many"
@@ -67,10 +67,12 @@ class MovedOutputs(MountTest):
         self.hold_output("echo new > /tmp/t; mv /tmp/t out", ":")
         self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
-    def test_one_that_is_copied_with_its_time_keeps_that_as_on_a_local_disk(self):
+    @known_bug("an output that is given an older file's time looks older than what was built meanwhile")
+    def test_one_that_is_copied_with_its_time_keeps_that_and_misleads_no_build(self):
         shell("echo old > out; echo new > in; touch -d '2 hours ago' out; touch -d '1 hour ago' in", self.a)
         self.hold_output("cp -p in out", ":")
         self.assertEqual((self.b / "out").stat().st_mtime_ns, (self.b / "in").stat().st_mtime_ns)
+        self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
     def test_so_is_that_of_a_job_that_changes_very_many_names(self):
         shell("echo old > out", self.a)

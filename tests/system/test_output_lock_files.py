@@ -5,6 +5,7 @@ import fcntl
 import signal
 import subprocess
 
+from cluster import known_bug
 from mounts import shell
 from test_output_races import RaceTest
 
@@ -104,12 +105,19 @@ class LockFilesTest(RaceTest):
                     ("printf + >> list; printf ours > list; sed -i s/r/R/ list", "ouRs")):
                 self.assertEqual(self.replace_by_earlier_task(old, script), (0, text), (old, script))
 
-    def test_with_no_lock_a_second_read_frees_a_task_from_the_first_as_on_a_local_disk(self) -> None:
+    def rewrite_from_the_first_of_two_reads(self) -> tuple[int, str]:
         (self.a / "list").write_text("old")
         task = self.start_task("cat list > /tmp/t; echo; until [ -e later ]; do sleep 0.05; done; "
                                "cp list backup; cat /tmp/t > list", "list")
         shell("printf theirs > list; touch later go", self.a)
-        self.assertEqual((task.wait(), shell("cat list backup", self.b)), (0, "oldtheirs"))
+        return task.wait(), shell("cat list backup", self.b)
+
+    @known_bug("only a task's last read of an output binds it, although that was only for a backup")
+    def test_a_second_read_does_not_free_a_task_from_the_first(self) -> None:
+        outcome, refused, as_on_a_local_disk = (self.rewrite_from_the_first_of_two_reads(),
+                                                (125, "theirstheirs"), (0, "oldtheirs"))
+        self.assertIn(outcome, [refused, as_on_a_local_disk])
+        self.assertEqual(outcome, refused)
 
     def update_beside_a_holder(self, lock: str, old: str, then: str) -> tuple[int, str]:
         """A workstation takes the lock after the task, and still has it when the task's command ends."""

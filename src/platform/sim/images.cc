@@ -16,8 +16,13 @@ constexpr size_t kMostUnflushedBatches = 4096;
 }  // namespace
 
 void FileImage::write(uint64_t offset, std::string data) {
-  on_device_.erase(on_device_.lower_bound(offset / kPage * kPage),
-                   on_device_.lower_bound(offset + data.size()));
+  // If this write is lost too, what is left is what the device had, and not what the cache showed.
+  for (auto page = on_device_.lower_bound(offset / kPage * kPage);
+       page != on_device_.end() && page->first < offset + data.size(); page = on_device_.erase(page)) {
+    const uint64_t from = std::max(offset, page->first);
+    const uint64_t to = std::min({offset + data.size(), page->first + page->second.size(), size()});
+    if (from < to) put(from, std::string_view(page->second).substr(from - page->first, to - from));
+  }
   std::string replaced = offset < bytes_.size() ? bytes_.substr(offset, data.size()) : "";
   unsynced_.push_back({offset, std::move(data), std::move(replaced), bytes_.size()});
   put(offset, *unsynced_.back().data);
