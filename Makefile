@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 
-.PHONY: all configure demo test lint package clean
+.PHONY: all configure demo test lint package release clean
 .NOTPARALLEL:
 
 all: configure
@@ -32,6 +32,15 @@ package: configure
 	@scripts/install-packages package
 	cmake --build $(BUILD) --parallel $(JOBS) --target installable
 	packaging/pack $(BUILD) dist
+
+# The packages of a release are made only once the checks that take too long for every change have passed.
+release: lint
+	WICK_SLOW=1 $(MAKE) test
+	for shape in "--servers 3" "--servers 5 --disks 2"; do \
+	  PATH="$(abspath $(BUILD)):$$PATH" PYTHONPATH="$(abspath $(BUILD))/python" \
+	    python3 tests/promises/check.py "$$(mktemp -d)" --long $$shape || exit; \
+	done
+	$(MAKE) package
 
 clean:
 	rm -rf $(BUILD) $(BUILD)-asan build-wheel dist
