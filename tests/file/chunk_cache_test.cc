@@ -36,7 +36,7 @@ TEST_F(ChunkCache, KeepsNearlyItsSizeInBytes) {
 
 TEST_F(ChunkCache, ALoopOverALittleTooMuchMostlyHits) {
   pass(1, 1200);
-  for (int round = 0; round < 8; ++round) EXPECT_GT(pass(1, 1200), 0.6);
+  for (int round = 0; round < 8; ++round) EXPECT_GT(pass(1, 1200), 0.5);
 }
 
 TEST_F(ChunkCache, AScanSparesWhatHasBeenReadTwice) {

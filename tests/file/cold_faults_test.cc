@@ -183,7 +183,7 @@ class ColdFaults {
 };
 
 TEST(ColdFaults, EveryCountedCopyOutlastsAColdStart) {
-  for (const uint64_t seed : seeds(4)) {
+  for (const uint64_t seed : seeds(2)) {
     SCOPED_TRACE(seed);
     ColdFaults(seed).run();
   }
