@@ -1,0 +1,18 @@
+# The generated disk test missed known bugs
+
+**Found by** running `ColdFaults` on release 0.3.0.
+
+**Symptom.** It showed neither the hole that a failed sync leaves in a log, nor the giving way that leaves a file on one machine.
+
+**Cause.** It failed no log's sync, and looked at machines only at the end. The simulator also took a lost page for written as soon as it was written again.
+
+**Fix.** Each seed draws only some kinds of fault, logs' syncs fail too, and machines are checked after each step. On 0.3.0, 10 of 90 seeds now show the hole,
+about one in eight the file on one machine, and a few the copies that failed syncs lose.
+
+**Wrong guesses.** A long outage hid the hole: each failed sync may still reach the simulated device, and one of 300 always did.
+
+**Still open.** No seed of 90 with old disks as its only fault shows the small files that 0.3.0 loses after them.
+
+**Cost.** None.
+
+**Test.** `ColdFaults.EveryCountedCopyOutlastsAColdStart`, with `WICK_SEEDS`.
