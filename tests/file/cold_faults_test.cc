@@ -111,8 +111,7 @@ class ColdFaults {
     const std::string data = random_bytes(random_.next(), 1 + random_.below(60'000));
     Client client = cluster_.client();
     client.timeout = 20ms * (1 << random_.below(6));
-    if (const Result<File> file = Files(client).create(Bytes(data)))
-      all_.saved.push_back({*file, data});
+    if (const Result<File> file = Files(client).create(Bytes(data))) all_.saved.push_back({*file, data});
     random_.chance(0.7) ? all_.restart(random_.chance(0.3), [&] { set_full(false); }) : set_full(false);
     cluster_.loop().sleep_for(5s);
   }
