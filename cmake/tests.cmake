@@ -77,6 +77,7 @@ set_tests_properties(system.late_replies system.timeouts PROPERTIES PROCESSORS 1
 # These mostly wait, so they start first.
 set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
                      system.salvage system.salvage_names system.old_disks system.new_addresses system.twins
+                     system.recovered_founder system.random_recoveries system.cut_commands
                      system.salvage_links system.replicas system.shared_machines system.settings_that_differ
                      PROPERTIES COST 100)
 

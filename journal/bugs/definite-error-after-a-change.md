@@ -12,4 +12,4 @@ destroyed a working processor, `server groups` had added its groups, and `disk r
 
 **Cost.** `user add` and `ticket` list the accounts first, and sync a note. A failed `export` removes its part of an archive.
 
-**Test.** `tests/system/test_cut_commands.py`.
+**Test.** `tests/system/test_cut_commands.py` and `test_cut_logins.py`.

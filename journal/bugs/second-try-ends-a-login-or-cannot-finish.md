@@ -12,4 +12,4 @@ secret, and the servers repeat their answer to whoever shows both that and the t
 
 **Cost.** One more sync in `found` and `join`. A second try needs servers with protocol 5.
 
-**Test.** `tests/system/test_cut_commands.py` and `test_cut_nodes.py`.
+**Test.** `tests/system/test_cut_commands.py`, `test_cut_logins.py` and `test_cut_nodes.py`.

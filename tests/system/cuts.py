@@ -92,3 +92,6 @@ class CutTest(ClusterTest):
         # Only a death is sure to leave it unfinished. A busy machine may time out before any other cut.
         is_killed = bool({"dead", "crash"} & set(cuts))
         self.assertGreaterEqual(claims, {earliest, "some", "all"} if is_killed else {earliest, "all"})
+
+    def logs_in(self, login):
+        return self.cluster.run("put", "-", "/f", env={"WICK_LOGIN": str(login)}, status=None).returncode == 0
