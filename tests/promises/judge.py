@@ -117,8 +117,8 @@ def reach_times(events: list[Event]) -> Iterator[tuple[float, str]]:
     gets = [get for get in only(events, "get") if not get["who"].startswith("habits")]
     for move in only(events, "servers_moved"):
         first = dict.fromkeys((get["who"] for get in gets), float("inf"))
-        for get in gets:
-            if get["start"] > move["end"] and get["outcome"] in ("ok", "not_found"):
+        for get in only(events, "get", "get_source"):
+            if get["who"] in first and get["start"] > move["end"] and get["outcome"] in ("ok", "not_found"):
                 first[get["who"]] = min(first[get["who"]], get["end"] - move["end"])
         yield from ((seconds, f"{who} to reach the moved servers") for who, seconds in first.items())
 

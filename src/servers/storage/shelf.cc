@@ -100,11 +100,15 @@ Result<Bytes> Shelf::read(const BlobId& blob, const Hash& hash, DiskPriority pri
 }
 
 Result<Bytes> Shelf::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
-  return at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) -> Result<Bytes> {
-    Bytes bytes = WICK_TRY(priority == DiskPriority::scrub ? volumes.read_record(location, priority)
-                                                           : volumes.read(location, priority));
-    return verified(*this, std::move(bytes), location, hash);
-  });
+  Result<Bytes> read =
+      at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) -> Result<Bytes> {
+        Bytes bytes = WICK_TRY(priority == DiskPriority::scrub ? volumes.read_record(location, priority)
+                                                               : volumes.read(location, priority));
+        return verified(*this, std::move(bytes), location, hash);
+      });
+  // Whatever spoilt this record may have spoilt others since they were confirmed.
+  if (!read && read.error().code == Code::corrupt) confirmed = {};
+  return read;
 }
 
 Result<void> Shelf::confirm(const BlobId& blob, const Hash& hash) {
