@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The record of that run, which was judged by hand.
+**Test.** None of its own.
