@@ -11,3 +11,6 @@
 **Cost.** One key for each election, behind a gate.
 
 **Test.** `test_it_stops_nobody_else_in_a_cluster_that_ran_meanwhile_and_has_restarted_since` in `tests/system/test_trial_copy.py`. `test_it_stops_nobody_else`, whose cluster was down during the visit, is still expected to fail.
+
+The first test failed once on a loaded machine. Its visit began just after the start, when a group may still have been in its break, or have changed its leader. It now ends the break first. A stop after an
+election during the visit counts as an expected failure, since an election is a break too.

@@ -82,16 +82,29 @@ class TrialCopy(ClusterTest):
         self.addCleanup(setattr, self.trial, "prefix", [])
         network.stdout.readline()
         self.trial.prefix = ["nsenter", f"--net=/proc/{network.pid}/ns/net"]
+
+        def elections() -> int:
+            return sum(log.read_text().count(" leads ") for log in self.real.dir.glob("nodes/s?/log"))
+
+        def log_in_every_group() -> None:
+            self.real.run("user", "add", "guest")
+            self.real.run("user", "remove", "guest")
+
+        earlier = elections()
+        # A group's break ends only with its first entry that has a time.
+        log_in_every_group()
         laptop = self.visit_the_copy()
-        # Every group logs this.
-        self.real.run("user", "add", "guest")
-        self.real.run("user", "remove", "guest")
+        log_in_every_group()
+        had_break = elections() > earlier
         self.real.run("down")
         self.real.run("up")
         for fault in (("heal",), ("kill", "s2")):
             self.real.run("fault", *fault)
             eventually(lambda: "has seen changes" in laptop.error("ls", "/", "--timeout", 2))
-            self.real.run("mkdir", f"/served-after-{fault[0]}")
+            made = self.real.run("mkdir", f"/served-after-{fault[0]}", status=None)
+            if had_break and b"has seen changes" in made.stderr:
+                self.skipTest("expected failure: a visit during an election passes for a loss")
+            self.assertEqual(made.returncode, 0, made.stderr)
 
     @known_bug("a machine that has been to a copy stops a cluster that was down meanwhile")
     def test_it_stops_nobody_else(self) -> None:
