@@ -133,6 +133,23 @@ class OpenFilesCases(MountTest):
             self.check(f="go")
             self.new_driver()
 
+    def test_so_does_emptying_it_by_an_open(self):
+        for edit in (b"", b"X"):
+            for empty in ("sh(': > f')", "sh('cp /dev/null f')", "sh('truncate -s 0 f')",
+                          "open('f', 'w').close()"):
+                shell("printf good > f", self.b)
+                self.do(f"|f = open('f', 'r+b', 0); f.write({edit!r})", empty)
+                self.check(f="")
+                self.do("|os.pwrite(f.fileno(), b'later', 0); f.close()")
+                self.check(f="later")
+
+    def test_even_by_the_program_that_has_opened_it_for_a_child(self):
+        shell("printf good > f", self.b)
+        self.do("f = open('f', 'r+b'); child = subprocess.Popen('cat', stdin=-1, stdout=f); f.close()",
+                "open('f', 'w').close()")
+        self.check(f="")
+        self.do("child.communicate()")
+
     def test_an_edit_goes_on_after_a_truncation(self):
         shell("printf good > f", self.b)
         self.do("|f = open('f', 'r+b', 0); f.write(b'n')", "os.truncate('f', 2)", "|f.close()")
@@ -171,6 +188,17 @@ class OpenFilesCases(MountTest):
                 "|f = open('new', 'wb', 0); f.write(b'new'); os.rename('new', 'log')",
                 "old.write(b'er'); old.close()", "|f.close()")
         self.check(log="new")
+
+    def test_but_it_gets_what_others_add_between_those_lines(self):
+        for end in ("old.write(b'3'); old.close()", "old.write(b'3')"):
+            shell("printf old > log", self.b)
+            self.do("old = open('log', 'ab', 0); old.write(b'1')",
+                    "|f = open('new', 'wb', 0); f.write(b'head '); os.rename('new', 'log')", "os.fsync(old)")
+            shell("printf 'one ' >> log", self.b)
+            self.do("old.write(b'2'); os.fsync(old)")
+            shell("printf two >> log", self.b)
+            self.do(end, "|f.close()", "old.close()")
+            self.check(log="head one two")
 
     def test_it_neither_erases_nor_joins_a_log_that_has_begun_since(self):
         for name, begin in (("1", "printf theirs >> 1"), ("2", "env printf theirs > 2 2>&1"),
@@ -220,9 +248,21 @@ class OpenFilesCases(MountTest):
                     "os.link('f', 'g')", "|idle.close()")
             self.check(f="new", g="new")
 
-    def test_a_rewrite_is_kept_if_a_link_and_a_removal_move_its_file(self):
+    def test_a_rewrite_follows_its_file_if_a_link_and_a_removal_move_that(self):
+        for away, left in (("rm f", {}), ("printf next > t; mv t f", {"f": "next"})):
+            for end, text in (("|f.write(b'er'); f.close()", "newer"), (KILL, "old")):
+                shell("rm -f *; printf old > f", self.b)
+                self.do("|f = open('f', 'wb', 0); f.write(b'new'); os.close(os.dup(f.fileno()))",
+                        f"sh('ln f g; {away}')")
+                self.assertEqual(self.sees("open('g').read()"), "new")
+                self.check(g="old", **left)
+                self.do(end)
+                self.check(g=text, **left)
+                self.new_driver()
+
+    def test_it_is_kept_if_the_file_has_two_names_left(self):
         shell("printf old > f", self.b)
-        self.do("|f = open('f', 'wb', 0); f.write(b'new')", "os.link('f', 'g'); os.unlink('f')")
+        self.do("|f = open('f', 'wb', 0); f.write(b'new')", "sh('ln f g; ln f h; rm f')")
         self.check_refused("|f.close()")
         self.check_kept("f", "new")
 
@@ -286,6 +326,14 @@ class OpenFilesCases(MountTest):
             self.do("|f.write(b'x')", KILL)
             self.check(f="good")
             self.new_driver()
+
+    def test_nor_one_that_it_or_its_child_makes_afterwards(self):
+        for who in ("|", ""):
+            shell("printf good > f", self.b)
+            self.do(f"{who}first = open('f', 'wb')", "|f = open('f', 'r+b', 0)", f"{who}first.close()")
+            self.check(f="good")
+            self.do("|f.write(b'new'); f.close()")
+            self.check(f="new")
 
     def test_a_draft_shows_again_once_its_file_is_back(self):
         shell("printf old > f", self.b)

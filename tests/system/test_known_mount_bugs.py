@@ -5,6 +5,7 @@ import os
 
 from cluster import known_bug
 from mounts import MountTest, shell
+from test_mount_locks import Holder
 
 
 class KnownMountBugs(MountTest):
@@ -15,6 +16,13 @@ class KnownMountBugs(MountTest):
             scene.write(b"new")
             shell("sync -f .", self.a)
             self.assertEqual((self.b / "scene").read_text(), "new")
+
+    @known_bug("a file that is renamed onto a free name before its close loses to an append there")
+    def test_an_append_follows_a_file_that_was_renamed_onto_a_free_name(self):
+        writer = Holder(self, self.a)
+        self.assertEqual(writer("f = open('new', 'wb', 0); f.write(b'head '); os.rename('new', 'log')"), "ok")
+        shell("printf later >> log", self.b)
+        self.assertEqual((writer("f.close()"), (self.b / "log").read_text()), ("ok", "head later"))
 
     @known_bug("a lock on a directory excludes nobody on other mounts")
     def test_a_directorys_lock_has_one_holder(self):

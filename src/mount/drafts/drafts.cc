@@ -199,11 +199,6 @@ Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
   writing.resized_by = 0;
   writing.failed_close.reset();
   if (writing.is(DraftState::saved)) writing.writers.forget_changes();
-  if (writing.is(DraftState::saved) && inode.parent) {
-    for (const InodeRef& other : inodes_.at_name(*inode.parent, inode.entry.name)) {
-      if (other->writing && other->writing->renamed_over) other->writing->renamed_over->has_own_lines = true;
-    }
-  }
   writing.writers.changed_by(thread);
   if (!writing.spoiled()) writing.become(DraftState::changed);
   return writing.draft.get();
@@ -306,16 +301,15 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
   note_returned_opens(inode, handle, thread);
-  const bool was_saved = writing.is(DraftState::saved);
+  // Emptying leaves nothing of another program's unsaved changes.
+  const bool stands_alone =
+      writing.is(DraftState::saved) ||
+      (size == 0 && (writing.resized_by == handle || !writing.writers.may_have_changed(thread)));
   Draft* draft = WICK_TRY(begin_change(inode, thread));
-  // A process that has opened the file twice may go on to write it through the other handle.
-  const auto is_its_other = [&](uint64_t other) {
-    return other != handle && thread != 0 &&
-           processes_.process_of(opener_in(other)) == processes_.process_of(thread);
-  };
-  if (was_saved && (handle & kTruncatingHandle) == 0 &&
-      (writing.writers.is_log() || std::ranges::none_of(inode.write_handles, is_its_other)))
+  if (stands_alone) {
     writing.resized_by = handle;
+    writing.resizer = processes_.process_of(thread);
+  }
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.extended_to = size > draft->size() ? size : 0;
@@ -632,13 +626,31 @@ void Drafts::uncover_closes(const Capability& directory, std::string_view name) 
   });
 }
 
+// Whether the resizer has opened the file twice, or a child of it has opened it since, and has it still.
+// Blocks.
+bool Drafts::may_resizer_go_on(const Inode& inode, uint64_t handle) const {
+  const pid_t resizer = inode.writing->resizer;
+  if (inode.writing->writers.is_log()) return false;
+  // Processes outside the mount's pid namespace cannot be told apart, and `O_TRUNC` usually begins a rewrite.
+  if (resizer == 0) return (handle & kTruncatingHandle) != 0;
+  std::set<pid_t> openers;
+  for (const uint64_t other : inode.write_handles) {
+    const pid_t opener = processes_.process_of(opener_in(other));
+    if (opener == resizer || (other > handle && processes_.is_or_descends_from(
+                                                    opener, [&](pid_t each) { return each == resizer; })))
+      openers.insert(opener);
+  }
+  return !openers.empty() && processes_.any_writes_to(std::move(openers), inode.number);
+}
+
 void Drafts::publish_resize(Inode& inode, uint64_t handle) {
   const std::shared_ptr<Writing> writing = inode.writing;
   const auto is_due = [&] { return writing->resized_by == handle && writing->is(DraftState::pending); };
   if (!writing || writing->handles < 2 || !is_due()) return;
   writing->naming_resize = true;
+  const bool is_over = !may_resizer_go_on(inode, handle);
   const auto turn = take_turn(loop_, inode);
-  if (const Result<void> named = is_due() ? finish(inode, true) : Result<void>(); !named)
+  if (const Result<void> named = is_over && is_due() ? finish(inode, true) : Result<void>(); !named)
     failures_.lose_change(named.error());
   writing->naming_resize = false;
   released_.notify_all();

@@ -83,8 +83,8 @@ class Drafts {
   Result<void> sync_under_lock(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
-  // Call it before each release. `truncate` opens a file for its one call, which must not wait for programs
-  // that merely have the file open too.
+  // Call it before each release. `truncate` and `: >` open a file for one change, which must not wait for
+  // programs that merely have the file open too.
   void publish_resize(Inode& inode, uint64_t handle);
 
   // The inode's turn, at a moment when no append is half done. For a save. Blocks.
@@ -156,6 +156,7 @@ class Drafts {
   Result<void> save_at_close(Inode& inode, pid_t thread);
   bool has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer);
   bool is_kept_open(const Inode& inode, pid_t closer) const;
+  bool may_resizer_go_on(const Inode& inode, uint64_t handle) const;
   void cover_unmapping(Inode& inode);
   Result<void> save_as_pending(Inode& inode, bool is_still_open);
   Result<void> save_closed(Inode& inode, bool is_still_open = false);

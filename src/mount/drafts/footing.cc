@@ -45,10 +45,10 @@ bool is_ahead_of(const std::optional<Entry>& current, const Inode& inode) {
   return footing == Footing::by_appends ? writing.writers.is_log() : footing != Footing::none;
 }
 
-Result<void> add_lines(Draft& draft, Draft& lines, uint64_t from) {
+Result<void> add_lines(Draft& draft, Draft& lines, uint64_t from, uint64_t to) {
   constexpr size_t kStep = 1 << 20;
-  for (uint64_t offset = from; offset < lines.size(); offset += kStep) {
-    const Bytes bytes = WICK_TRY(lines.read(offset, kStep));
+  for (uint64_t offset = from; offset < to; offset += kStep) {
+    const Bytes bytes = WICK_TRY(lines.read(offset, std::min<uint64_t>(kStep, to - offset)));
     WICK_TRY(draft.write(draft.size(), bytes.view()));
   }
   return {};
@@ -58,7 +58,7 @@ Result<std::unique_ptr<Draft>> with_appends(const Client& client, const std::opt
                                             Draft& lines, uint64_t from) {
   const std::optional<File> file = base.transform(&Entry::file);
   std::unique_ptr<Draft> merged = Files(client).draft(file ? &*file : nullptr);
-  WICK_TRY(add_lines(*merged, lines, from));
+  WICK_TRY(add_lines(*merged, lines, from, lines.size()));
   return merged;
 }
 

@@ -18,6 +18,7 @@ constexpr size_t kMostPagesSearched = 16;
 constexpr Duration kUploadStaysGood = 10s;
 constexpr Duration kPatienceAfterClose = 1h;
 constexpr Duration kRetryPause = 100ms;
+constexpr Duration kPatienceWithReply = 1s;
 // A new file that is closed this soon keeps its last write's time, which programs such as git have noted.
 constexpr Duration kPromptClose = 500ms;
 
@@ -93,6 +94,29 @@ void build_on(Inode& inode, const Entry& saved) {
   inode.writing->go_on_from(saved, inode.entry);
   inode.writing->rest_on(saved.size);
   inode.writing->reservation = nullptr;
+}
+
+// Call it before the inode takes the saved entry.
+void tell_replacer(const Client& client, const Inode& inode, const Entry& saved) {
+  const std::shared_ptr<Writing> replacer = inode.writing->replaced_by.lock();
+  if (!replacer || !replacer->renamed_over) return;
+  replacer->renamed_over->note_own_save(
+      client, saved,
+      inode.writing->grown_from().transform([&](uint64_t from) { return inode.entry.size - from; }));
+}
+
+// The entry may come from a save of this mount's own. If its reply is long in coming, those lines are kept
+// too.
+Result<RenamedOver::Lines> later_lines_in(const Client& client, const Writing& writing,
+                                          const std::optional<Entry>& current) {
+  const auto awaits_reply = [](const std::weak_ptr<Inode>& each) {
+    const InodeRef old = each.lock();
+    return old && old->writing && old->writing->awaits_reply;
+  };
+  Loop& loop = client.session.loop();
+  const Instant give_up = loop.now() + kPatienceWithReply;
+  while (std::ranges::any_of(writing.to_replace, awaits_reply) && loop.now() < give_up) loop.sleep_for(1ms);
+  return RenamedOver(*writing.renamed_over).later_lines(client, current);
 }
 
 }  // namespace
@@ -195,13 +219,12 @@ Result<void> Publisher::withdraw_pending(Inode& inode) {
 Result<void> Publisher::note_rename(Inode& inode) {
   std::optional<Entry> old = WICK_TRY(committer_.current(inode.target()));
   RenamedOver& over = inode.writing->renamed_over.emplace();
-  if (old && old->kind == EntryKind::file) over.hold = Files(client_).hold(old->file());
   over.last_seen = version_of(old);
-  over.has_own_lines = std::ranges::any_of(inode.writing->to_replace, [](const std::weak_ptr<Inode>& each) {
-    const InodeRef replaced = each.lock();
-    return replaced && replaced->unpublished();
-  });
-  over.entry = std::move(old);
+  over.start_from(client_, std::move(old));
+  for (const std::weak_ptr<Inode>& each : inode.writing->to_replace) {
+    if (const InodeRef replaced = each.lock(); replaced && replaced->writing)
+      replaced->writing->replaced_by = inode.writing;
+  }
   return {};
 }
 
@@ -240,7 +263,7 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
   const auto rebase = [&](const Error&) -> Result<uint64_t> {
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
     if (writing.renamed_over) {
-      has_later_lines = WICK_TRY(writing.renamed_over->later_lines(client_, current)).has_value();
+      has_later_lines = !WICK_TRY(later_lines_in(client_, writing, current)).empty();
       if (has_later_lines) return changed_elsewhere();
     } else if (writing.reservation || footing_on(current, inode) != Footing::as_it_is || !race.yields()) {
       return changed_elsewhere();
@@ -373,6 +396,7 @@ Result<NameChange> Publisher::change_for(Inode& inode) {
 // The draft has stood for its name since it was opened, so Linux has no other inode to drop.
 void Publisher::committed(Inode& inode, Entry saved) {
   if (inode.writing->reservation) inode.writing->reservation->mark_used();
+  tell_replacer(client_, inode, saved);
   take_entry(inode, std::move(saved));
   mark_saved(inode);
 }
@@ -422,10 +446,10 @@ Result<void> Publisher::save(Inode& inode) {
   Race race(client_);
   std::optional<Entry> current;
   Footing footing = Footing::as_it_is;
-  std::optional<uint64_t> later_lines;
+  RenamedOver::Lines later_lines;
   std::optional<RightOfWay> right_of_way;
   const auto send = [&] {
-    if (writing.renamed_over && later_lines) return save_before_lines(inode, *current, *later_lines);
+    if (writing.renamed_over && !later_lines.empty()) return save_before_lines(inode, *current, later_lines);
     return footing == Footing::by_appends ? save_appends(inode, current, race) : save_whole(inode, race);
   };
   const auto attempt = [&] {
@@ -441,7 +465,7 @@ Result<void> Publisher::save(Inode& inode) {
     WICK_TRY(resolve_unheard(inode));
     if (race.keeps_losing() && footing == Footing::by_appends) right_of_way.emplace(client_, inode.target());
     current = WICK_TRY(committer_.current(inode.target()));
-    if (writing.renamed_over) later_lines = WICK_TRY(writing.renamed_over->later_lines(client_, current));
+    if (writing.renamed_over) later_lines = WICK_TRY(later_lines_in(client_, writing, current));
     footing = writing.renamed_over ? Footing::as_it_is : footing_on(current, inode);
     if (footing == Footing::none) return changed_elsewhere();
     if (footing == Footing::by_edits) WICK_TRY(move_edits_onto(inode, *current));
@@ -466,11 +490,16 @@ Result<void> Publisher::save(Inode& inode) {
 Result<Entry> Publisher::save_once(Inode& inode, NameOptions& options,
                                    const std::function<Result<Entry>()>& send) {
   Writing& writing = *inode.writing;
+  writing.awaits_reply = true;
+  const Finally heard([&] { writing.awaits_reply = false; });
   // Only a rewrite has a saver. Any other draft but a log is given up after one try.
-  if (!options.rewrite && !writing.writers.is_log()) return send();
-  if (!options.rewrite) options.rewrite = {.new_serial = inode.serial};
-  return savers_.save_once(writing.unheard, {inode.parent->entry.capability, inode.entry.size}, options,
-                           send);
+  if (!options.rewrite && writing.writers.is_log()) options.rewrite = {.new_serial = inode.serial};
+  Result<Entry> saved =
+      options.rewrite ? savers_.save_once(writing.unheard, {inode.parent->entry.capability, inode.entry.size},
+                                          options, send)
+                      : send();
+  if (saved) tell_replacer(client_, inode, *saved);
+  return saved;
 }
 
 Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
@@ -527,11 +556,13 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   return {};
 }
 
-Result<void> Publisher::save_before_lines(Inode& inode, const Entry& current, uint64_t from) {
+Result<void> Publisher::save_before_lines(Inode& inode, const Entry& current,
+                                          const RenamedOver::Lines& lines) {
   Writing& writing = *inode.writing;
   const File theirs = current.file();
   const std::unique_ptr<Draft> merged = WICK_TRY(with_appends(client_, std::nullopt, *writing.draft, 0));
-  WICK_TRY(add_lines(*merged, *Files(client_).draft(&theirs), from));
+  const std::unique_ptr<Draft> log = Files(client_).draft(&theirs);
+  for (const RenamedOver::Run& run : lines) WICK_TRY(add_lines(*merged, *log, run.begin, run.end));
   const Upload upload = WICK_TRY(merged->upload());
   NameOptions options = {.if_version = current.version,
                          .mode = inode.entry.mode,

@@ -73,7 +73,7 @@ class Publisher {
   Result<Entry> save_once(Inode& inode, NameOptions& options, const std::function<Result<Entry>()>& send);
   Result<void> save_whole(Inode& inode, const Race& race);
   Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
-  Result<void> save_before_lines(Inode& inode, const Entry& current, uint64_t from);
+  Result<void> save_before_lines(Inode& inode, const Entry& current, const RenamedOver::Lines& lines);
   Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);
   Result<void> move_edits_onto(Inode& inode, const Entry& current);
   void take_entry(Inode& inode, Entry saved);

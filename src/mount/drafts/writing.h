@@ -146,7 +146,8 @@ class Writing {
   bool close_covered = false;
   bool may_be_closed = false;      // No descriptor has been seen since one was last closed.
   uint64_t looks_for_keepers = 0;  // Only the latest of them counts.
-  uint64_t resized_by = 0;         // The handle whose `ftruncate` is its one unsaved change.
+  uint64_t resized_by = 0;         // The handle whose truncation is its one unsaved change.
+  pid_t resizer = 0;               // The process that made it.
   bool naming_resize = false;
   // The error of a log's close, if it has been neither written nor saved since.
   std::optional<Error> failed_close;
@@ -202,6 +203,8 @@ class Writing {
   std::vector<std::weak_ptr<Inode>>
       to_replace;  // That entry's writers, which keep the name until this is saved.
   std::optional<RenamedOver> renamed_over;
+  std::weak_ptr<Writing> replaced_by;  // The draft that has this one in `to_replace`.
+  bool awaits_reply = false;           // A save has been sent, and may have taken effect.
   // Another machine has changed its name in a way that it does not show, so lookups pass it over.
   bool overtaken = false;
   std::optional<uint64_t> replaces_only;  // Its next save must meet this version.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "mount/drafts/writing.h"
+#include "mount/drafts/footing.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {
@@ -179,10 +179,9 @@ Result<void> HardLinks::settle(const Inode& inode) {
 }
 
 // A failure leaves the name for its next writer to settle.
-void HardLinks::lost_name(const Place& from, Inode& inode) {
-  const Entry lost = inode.entry;
+bool HardLinks::lost_name(const Place& from, const Entry& lost, std::span<const InodeRef> writers) {
   if (tree_.outputs.covers(from)) tree_.inodes.lost_names().note(from, lost);
-  if (tree_.inodes.linked_names().of(lost.serial, 2).size() < 2 || tree_.outputs.covers(from)) return;
+  if (tree_.inodes.linked_names().of(lost.serial, 2).size() < 2 || tree_.outputs.covers(from)) return false;
   const auto settle_others = [&]() -> Result<std::vector<Name>> {
     if (!is_counted(lost)) return lower_old_count(from, lost.serial);
     if (WICK_TRY(count_at_servers(tree_, lost)) != 1) return std::vector<Name>();
@@ -191,11 +190,19 @@ void HardLinks::lost_name(const Place& from, Inode& inode) {
     return last;
   };
   const Result<std::vector<Name>> left = settle_others();
-  if (!left || left->size() != 1 || !inode.writing || inode.writing->handles == 0) return;
+  if (!left || left->size() != 1 || writers.empty()) return false;
   const auto& [place, survivor] = left->front();
   for (const InodeRef& other : tree_.inodes.at_name(*place.parent, place.name)) other->superseded = true;
-  inode.entry = survivor;
-  tree_.inodes.move(inode, place.parent, place.name);
+  tree_.index.will_change(*place.parent, place.name);
+  for (const InodeRef& inode : writers) {
+    if (has_bytes_of(survivor, inode->entry)) {
+      if (!inode->unpublished()) inode->entry = survivor;
+      inode->entry.version = survivor.version;
+    }
+    tree_.inodes.move(*inode, place.parent, place.name);
+    tree_.drafts.moved(*inode);
+  }
+  return true;
 }
 
 }  // namespace wick::mount

@@ -26,9 +26,9 @@ class HardLinks {
   Result<bool> set_attributes(const Inode& inode, const NameOptions& options);
   // Makes it an ordinary file again if its other names have gone.
   Result<void> settle(const Inode& inode);
-  // For an inode whose name has just been removed or replaced. Settles the others, if this mount knows them.
-  // An inode that is open for writing becomes the last name's, so that its writer can go on.
-  void lost_name(const Place& from, Inode& inode);
+  // For a file whose name has just been removed or replaced. Settles the others, if this mount knows them. If
+  // only one is left, the file's writers go on under that, as after a rename. False if they cannot.
+  bool lost_name(const Place& from, const Entry& lost, std::span<const InodeRef> writers);
 
  private:
   struct Name {

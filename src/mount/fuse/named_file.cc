@@ -67,9 +67,27 @@ Result<void> NamedFile::end_by(const std::function<Result<void>()>& change) {
   }
 }
 
+// Gives those that have gone on under the file's last name.
+std::vector<InodeRef> NamedFile::hand_writers_on(HardLinks& links) const {
+  // A draft does not know of a name that its file has been given since it began.
+  const bool was_linked_since = draft && has_writers() && entry->links > 1;
+  if (!has_links() && !was_linked_since) return {};
+  std::vector<InodeRef> writers = inodes;
+  std::erase_if(writers, [](const InodeRef& inode) {
+    const Writing* writing = inode->writing.get();
+    return writing == nullptr || writing->handles == 0 || writing->spoiled() || inode->entry.version == 0;
+  });
+  const Entry lost = entry && entry->links > 1 ? *entry : inodes.back()->entry;
+  if (!links.lost_name(place_, lost, writers)) writers.clear();
+  return writers;
+}
+
 void NamedFile::unlink(HardLinks& links) const {
+  const std::vector<InodeRef> moved = hand_writers_on(links);
+  const auto has_moved = [&](const InodeRef& inode) { return std::ranges::count(moved, inode) > 0; };
   for (const InodeRef& inode : inodes) {
-    // The file lives on under a name that it has been given since, which the draft can never reach.
+    if (has_moved(inode)) continue;
+    // The file lives on under names that the draft can never reach.
     if (is_version_of(entry, inode->entry) && entry->links > 1 && tree_.drafts.may_be_overtaken(*inode))
       tree_.drafts.failures().spoil(*inode, DraftState::failed,
                                     {Code::version_conflict, "it has been given a second name"});
@@ -77,11 +95,8 @@ void NamedFile::unlink(HardLinks& links) const {
   }
   // These would bring the name back, or replace its next file.
   for (const InodeRef& inode : all_) {
-    if (inode->unpublished() && inode->writing->takes_name()) Inodes::unlink(*inode);
+    if (inode->unpublished() && inode->writing->takes_name() && !has_moved(inode)) Inodes::unlink(*inode);
   }
-  const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
-  if (has_links())
-    links.lost_name(place_, writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
   for (const InodeRef& inode : all_) {
     if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
   }

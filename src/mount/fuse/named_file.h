@@ -34,6 +34,8 @@ class NamedFile {
   std::optional<Entry> entry;  // Nothing also if the servers have not been asked.
 
  private:
+  std::vector<InodeRef> hand_writers_on(HardLinks& links) const;
+
   Tree& tree_;
   const Place& place_;
   std::vector<InodeRef> all_;
