@@ -59,10 +59,17 @@ class ProcFolder {
   }
 
   FileIdentity identity_of(pid_t process, std::string_view link) const {
-    return identity_at(descriptor_.get(), fmt::format("{}/{}", process, link));
+    const std::string path = fmt::format("{}/{}", process, link);
+    FileIdentity identity = identity_at(descriptor_.get(), path);
+    if (identity.number != 0 || identity.device.empty()) return identity;
+    // A plain user's node is outside its jobs' mounts, and `statx` tells such a process only the device.
+    const Descriptor file(openat(descriptor_.get(), path.c_str(), O_PATH | O_CLOEXEC));
+    identity.number =
+        field(wick::read_file(AT_FDCWD, fmt::format("/proc/thread-self/fdinfo/{}", file.get())), "ino");
+    return identity;
   }
   std::string device_of(pid_t process, std::string_view link) const {
-    return identity_of(process, link).device;
+    return device_at(descriptor_.get(), fmt::format("{}/{}", process, link));
   }
 
   std::string link_text(pid_t process, std::string_view link) const {
