@@ -13,6 +13,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostThreads = 1024;
+constexpr size_t kMostHelpers = 256;
 constexpr size_t kMostMappersChecked = 8;
 constexpr uint64_t kFirstWritesChecked = 4;
 constexpr Duration kCheckPeriod = 10ms;
@@ -43,6 +44,7 @@ void Writers::opened_by(pid_t thread, int flags) {
   all_known_ = all_known_ && thread != 0;
   if (thread == 0) return;
   const pid_t opener = note(thread).process;
+  helpers_.erase(opener);
   if (!is_log_) opener_to_ask_ = opener;
 }
 
@@ -52,6 +54,7 @@ void Writers::written_by(pid_t thread) {
   all_known_ = all_known_ && thread != 0;
   last_ = Event::other;
   if (thread == 0) return;
+  note_helper(thread);
   // A program may make the file its standard error after it has written a header.
   Thread& writer = note(thread);
   const Instant now = processes_.loop().now();
@@ -142,8 +145,13 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty) {
   if (is_watched) hidden_.emplace_back(processes_, closer.process);
   if (is_writer) end_unseen_ = closer.end_is_hidden && !is_watched;
   if (closer.death && closer.death->signal != SIGPIPE && !is_log_ && !outlives_deaths_) {
-    if (is_writer) return Close::writer_killed;
-    if (heirs_death_counts(*closer.death, empty)) last_ = Event::heir_killed;
+    if (is_writer) return ends_as_helper(closer) ? Close::not_last : Close::writer_killed;
+    if (heirs_death_counts(*closer.death, empty)) {
+      last_ = Event::heir_killed;
+      excused_by_ = 0;
+    }
+  } else if (!closer.end_is_hidden) {
+    dismiss_helpers_of(closer.process);
   }
   // Looking in /proc is the only way to see a mapping whose pages are never changed.
   if (mappable_ && sized_ && is_writer && closer.has_descriptors && !interrupted() &&
@@ -163,6 +171,36 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty) {
     }
   }
   return is_writer || !all_known_ || is_log_ ? Close::by_writer : Close::not_last;
+}
+
+void Writers::note_helper(pid_t thread) {
+  if (is_log_ || threads_.contains(thread)) return;
+  const pid_t process = processes_.process_of(thread);
+  if (includes(process)) return;
+  if (helpers_.size() == kMostHelpers) helpers_.erase(helpers_.begin());
+  helpers_[process] = {processes_.parent_of(process)};
+}
+
+// For a writer that is dying. Programs end their workers and tickers with SIGTERM, and then go on.
+bool Writers::ends_as_helper(const Closer& closer) {
+  const auto helper = helpers_.find(closer.process);
+  if (helper == helpers_.end() || closer.death->signal != SIGTERM) return false;
+  // A program of its own, such as the command of `timeout`, may have been the one to make the file.
+  const pid_t parent = processes_.is_fork(closer.process) ? helper->second.parent : 0;
+  if (parent != 0 && helper->second.is_dismissed) return true;
+  excused_by_ = !interrupted() || excused_by_ == parent ? parent : 0;
+  last_ = Event::heir_killed;
+  return true;
+}
+
+void Writers::dismiss_helpers_of(pid_t parent) {
+  if (interrupted() && parent != 0 && excused_by_ == parent) last_ = Event::other;
+  if (helpers_.contains(parent) && processes_.has_ended(parent)) helpers_.erase(parent);
+  // It need not have waited for them.
+  for (auto& [process, helper] : helpers_) {
+    if (helper.parent == parent && !helper.is_dismissed)
+      helper.is_dismissed = processes_.told_to_end(process) || processes_.has_ended(process);
+  }
 }
 
 // The shell's next step may be `2>&1`, which Linux does not report. If the command then dies before it
@@ -197,6 +235,7 @@ void Writers::clear() {
   watch_ = nullptr;
   threads_.clear();
   loggers_.clear();
+  helpers_.clear();
   opener_to_ask_ = 0;
   mappable_ = sized_ = written_ = false;
   all_known_ = true;
@@ -210,6 +249,11 @@ void Writers::clear() {
 bool Writers::any_has_ended() const {
   const auto ended = [&](const Thread& thread) { return processes_.has_ended(thread.process); };
   return threads_.empty() || std::ranges::any_of(threads_ | std::views::values, ended);
+}
+
+bool Writers::is_being_killed(pid_t process) const {
+  return !is_log_ && !outlives_deaths_ && includes(process) && processes_.is_in_exit(process) &&
+         end_of(processes_, process) == End::killed;
 }
 
 bool Writers::any_is_in_exit() const {

@@ -2,7 +2,7 @@
 //
 // A *writer* has opened or written the file. An *heir* has only inherited it: it may have been meant to
 // write, as the command of `render > frame` is, or may be a helper that its parent ends in the ordinary
-// course of things. Only a process that is waiting for the mount is looked at, at a fixed cost.
+// course of things. A *helper* is a writer that has not opened it, and may be ended in that way too.
 #pragma once
 
 #include <map>
@@ -62,6 +62,8 @@ class Writers {
   // Whether the last writer may have been killed without the mount's seeing it.
   bool is_end_unseen() const { return end_unseen_ && !is_log_; }
   bool any_has_ended() const;
+  // Whether the process is a writer that is dying, so that its close will judge the file.
+  bool is_being_killed(pid_t process) const;
   // Whether a writer is seen to have it open or mapped still. One that is exiting shows no descriptors,
   // but its close may be yet to come. Both block.
   bool any_keeps_it() const { return outlived_by_mapping() || any_has_it_open() || any_is_in_exit(); }
@@ -85,7 +87,15 @@ class Writers {
     bool has_changed_it = false;
   };
 
+  struct Helper {
+    pid_t parent = 0;
+    bool is_dismissed = false;  // Its parent has closed the file since it was told to end.
+  };
+
   Thread& note(pid_t thread);
+  void note_helper(pid_t thread);
+  bool ends_as_helper(const Closer& closer);
+  void dismiss_helpers_of(pid_t parent);
   End look_for_ending_writer() const;
   bool any_is_in_exit() const;
   bool may_have_logged(pid_t thread) const;
@@ -96,6 +106,8 @@ class Writers {
   uint64_t number_;
   std::map<pid_t, Thread> threads_;
   std::map<pid_t, Thread> loggers_;  // The threads that first wrote after the file was known to be a log.
+  std::map<pid_t, Helper> helpers_;  // By process, until they exit.
+  pid_t excused_by_ = 0;             // While `interrupted`: the process whose close undoes that, if any.
   pid_t opener_to_ask_ = 0;
   bool mappable_ = false;  // It has been opened for reading and writing.
   bool sized_ = false;     // It has been given a size in advance, as a file that is to be mapped must be.

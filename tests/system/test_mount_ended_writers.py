@@ -1,0 +1,58 @@
+"""Which deaths leave a file unfinished, when its writer has a lock or is another program's helper."""
+
+from mounts import MountTest, shell
+
+POOL = """python3 -c '
+import multiprocessing, os, time
+def work():
+    print("tick", flush=True); ready.set(); time.sleep(600)
+ready = multiprocessing.Event()
+worker = multiprocessing.Process(target=work); worker.start(); ready.wait()
+worker.terminate(); worker.join()
+{}'"""
+# It says when it has written, and then waits without starting a program.
+TICKER = "exec 5<> <(:) 6<> <(:); {} 'echo tick; echo >&5; read <&6' & read <&5; kill {} $!"
+
+
+class EndedWriters(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def check(self, script, expected):
+        script = f"set +e; {script}; true"
+        for in_job in False, True:
+            with self.subTest(script, in_job=in_job):
+                (self.a / "frame").write_text("old")
+                self.job(script, status=125 if expected == "old" else 0) if in_job else shell(script, self.a)
+                self.assertEqual((self.b / "frame").read_text(), expected)
+
+    def test_a_killed_holders_lock_publishes_only_what_it_has_closed(self):
+        program = """python3 -c '
+import fcntl, os
+lock = open("lock", "a"); fcntl.lockf(lock, fcntl.LOCK_EX)
+frame = open("frame", "wb", 0); frame.write(b"half")
+{}'"""
+        for number in 9, 15:
+            self.check(program.format(f"os.kill(os.getpid(), {number})"), "old")
+        self.check(program.format("frame.close(); os.kill(os.getpid(), 9)"), "half")
+        self.check(program.format("os._exit(0)"), "half")
+
+    def test_a_program_may_end_its_own_forks_although_they_have_written(self):
+        self.check(POOL.format('print("result")') + " > frame", "tick\nresult\n")
+        self.check(POOL.format("") + " > frame", "tick\n")
+        self.check(f"({POOL.format('')}; true) > frame", "tick\n")
+        self.check(f"{{ {TICKER.format('eval', '')}; wait; }} > frame", "tick\n")
+
+    def test_it_need_not_wait_for_them(self):
+        # A stopped process dies of the signal only once it goes on.
+        stopped = "until grep -q '^State:.T' /proc/$!/status; do :; done"
+        ticker = TICKER.format("eval", "-STOP")
+        self.check(f"{{ {ticker}; {stopped}; kill $!; }} > frame; kill -CONT $!; wait", "tick\n")
+
+    def test_or_any_helper_if_it_then_writes_on(self):
+        self.check(f"{{ {TICKER.format('bash -c', '')}; wait; echo result; }} > frame", "tick\nresult\n")
+
+    def test_other_deaths_leave_the_old_version(self):
+        self.check(f"{{ {TICKER.format('bash -c', '')}; wait; }} > frame", "old")
+        self.check(f"{{ {TICKER.format('eval', '-9')}; wait; echo result; }} > frame", "old")
+        self.check(POOL.format("os.kill(os.getpid(), 15)") + " > frame", "old")
+        self.check(f"({POOL.format('os.kill(os.getpid(), 15)')}; true) > frame", "old")
