@@ -270,15 +270,6 @@ int flock(int descriptor, int how) noexcept {
   return refuse(error);
 }
 
-// Without a cgroup, a job with a memory limit is refused the call. A nameless file in /dev/shm is counted
-// wherever it goes, but cannot be sealed.
-int memfd_create(const char* name, unsigned flags) noexcept {
-  const auto file = static_cast<int>(syscall(SYS_memfd_create, name, flags));
-  if (file >= 0 || errno != ENOSYS || (flags & ~MFD_CLOEXEC) != 0) return file;
-  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, "/dev/shm",
-                                  O_TMPFILE | O_RDWR | (flags != 0 ? O_CLOEXEC : 0), ACCESSPERMS));
-}
-
 ssize_t read(int descriptor, void* bytes, size_t size) {
   WICK_NEXT(read);
   if (descriptor != STDIN_FILENO) return (*next)(descriptor, bytes, size);

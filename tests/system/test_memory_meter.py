@@ -73,6 +73,29 @@ for _ in range(20):
 time.sleep(2)
 """), "memory_limit")
 
+    def test_a_memfd_can_be_sealed_and_executed(self):
+        self.cluster.run("run", "--memory", "100M", "--", PYTHON, "-c", PRELUDE + """
+import fcntl
+assert libc.syscall(319, b"as a static program does", 0) >= 0
+file = os.memfd_create("m", os.MFD_ALLOW_SEALING)
+os.write(file, open("/bin/true", "rb").read())
+fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)
+os.execve(file, ["true"], {})
+""")
+
+    def test_what_has_been_counted_in_a_socket_still_arrives(self):
+        self.cluster.run("run", "--memory", "100M", "--", PYTHON, "-c", PRELUDE + """
+import socket
+sender, receiver = socket.socketpair()
+for word in b"a", b"b":
+    with fill(open(os.memfd_create('m'), 'wb'), 30) as file:
+        socket.send_fds(sender, [word], [file.fileno()])
+time.sleep(2)
+for word in b"a", b"b":
+    said, [file], *_ = socket.recv_fds(receiver, 1, 1)
+    assert (said, os.fstat(file).st_size) == (word, 30 * MIB)
+""")
+
     def test_the_pool_says_that_there_is_no_cgroup(self):
         self.assertEqual({each["cgroup"] for each in self.cluster.json("pool")["processors"]}, {False})
 

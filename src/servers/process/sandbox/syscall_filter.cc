@@ -76,8 +76,6 @@ Result<SyscallFilter> SyscallFilter::for_pinned_job() {
 
 Result<SyscallFilter> SyscallFilter::for_metered_job() {
   Rules rules;
-  // The preloaded library makes a file in /dev/shm instead, as other libraries do.
-  rules.answer("memfd_create", ENOSYS);
   rules.answer("memfd_secret", ENOSYS);
   return rules.compile();
 }

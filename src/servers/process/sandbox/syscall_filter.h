@@ -14,7 +14,7 @@ class SyscallFilter {
   static Result<SyscallFilter> for_every_job();
   // Keeps a job on its cores. Its requests for others succeed and do nothing, since renderers insist on them.
   static Result<SyscallFilter> for_pinned_job();
-  // For a job whose memory is measured without a cgroup. Nothing shows a `memfd` that no process has open.
+  // For a job whose memory is measured without a cgroup. Secret memory passes for a mapped file.
   static Result<SyscallFilter> for_metered_job();
 
   SyscallFilter() = default;

@@ -89,4 +89,9 @@ Result<void> make_read_only(const std::string& path) {
               "make " + path + " read-only, which needs Linux 5.12 or later");
 }
 
+Descriptor copy_descriptor(pid_t process, int descriptor) {
+  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+  return Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, handle.get(), descriptor, 0)));
+}
+
 }  // namespace wick::process

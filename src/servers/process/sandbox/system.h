@@ -21,6 +21,8 @@ Result<void> write_file(int folder, const std::string& path, std::string_view te
 
 // For the files of /proc and /sys. 0 if the label is missing.
 uint64_t number_after(const std::string& text, std::string_view label);
+// Another process's descriptor. It is empty if the machine forbids taking one.
+Descriptor copy_descriptor(pid_t process, int descriptor);
 
 // As `fork`, with the child in new namespaces.
 pid_t fork_into(uint64_t namespaces);
