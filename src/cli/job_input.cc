@@ -8,8 +8,8 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <filesystem>
 
+#include "cli/input_origin.h"
 #include "cli/output.h"
 #include "platform/linux/descriptor.h"
 #include "protocol/descriptor.h"
@@ -21,7 +21,7 @@ constexpr size_t kStartSize = 16 << 10;
 constexpr size_t kPieceSize = 256 << 10;
 constexpr size_t kMaxReplayed = 64 << 20;
 constexpr int kMillisecondsForCaller = 200;
-constexpr int kWaitsForWriter = 50;
+constexpr int kMillisecondsForWriter = 10'000;
 
 bool is_readable(int within_milliseconds = 0) {
   pollfd input{STDIN_FILENO, POLLIN, 0};
@@ -62,64 +62,18 @@ ssize_t peek(mode_t type, off_t origin, std::string& piece) {
   return size > 0 ? read(copy.get(), piece.data(), piece.size()) : size;
 }
 
-enum class Source : uint8_t {
-  pipeline,   // It seems to have been made for this command.
-  inherited,  // The caller reads it too.
-  caller,     // The caller holds it open, and may never write.
-  hidden,     // The caller is another user's, as under `sudo` and `ssh`.
-};
-
-Source source_of_stream() {
-  namespace fs = std::filesystem;
-  std::error_code error;
-  const fs::path own = fs::read_symlink("/proc/self/fd/0", error);
-  Source source = Source::pipeline;
-  for (fs::directory_iterator at("/proc/" + std::to_string(getppid()) + "/fd", error), end; at != end;
-       at.increment(error)) {
-    std::error_code closed;
-    if (fs::read_symlink(at->path(), closed) != own) continue;
-    if (at->path().filename() == "0") return Source::inherited;
-    source = Source::caller;
-  }
-  return error || own.native().starts_with("socket:") ? Source::hidden : source;
-}
-
 Error too_much_input() {
-  return {
-      Code::too_large,
-      "a submitted job's input must end within 1 MiB and 10 s; have it read a file, and give it /dev/null"};
+  return {Code::too_large,
+          "a submitted job's input must end within 1 MiB; have it read a file, and give it /dev/null"};
 }
 
-// False if the pipe or socket is not for the job.
-Result<bool> await_whole_stream(mode_t type) {
-  const Source source = source_of_stream();
-  if (source == Source::inherited) return false;
-  fcntl(STDIN_FILENO, F_SETPIPE_SZ, kMaxDescriptorSize);
-  if (source == Source::hidden) return is_complete(type, kMillisecondsForCaller);
-  if (source == Source::caller && !is_readable(kMillisecondsForCaller)) return false;
-  for (int waits = 0; waits < kWaitsForWriter && std::cmp_less(bytes_waiting(), kMaxDescriptorSize);
-       ++waits) {
-    if (is_complete(type, kMillisecondsForCaller)) return true;
-  }
-  if (bytes_waiting() > 0) return fail(too_much_input());
-  print_error("the job gets no standard input, since none came within 10 s");
-  return false;
+Error unending_input() {
+  return {Code::too_large,
+          "a submitted job's input did not end within 10 s, and the caller holds it open; give it a file"};
 }
 
-}  // namespace
-
-Result<std::string> submitted_input() {
-  struct stat status{};
-  if (fstat(STDIN_FILENO, &status) != 0) return "";
-  const mode_t type = status.st_mode & S_IFMT;
-  // A file that has been begun is a loop's list, or the calling script.
-  if (type == S_IFREG ? lseek(STDIN_FILENO, 0, SEEK_CUR) != 0 : type != S_IFIFO && type != S_IFSOCK)
-    return "";
-  if (type != S_IFREG && !WICK_TRY(await_whole_stream(type))) {
-    if (bytes_waiting() > 0)
-      print_error("the job gets no standard input, since that pipe may be its caller's");
-    return "";
-  }
+// For an input that has ended, and that the caller may go on reading.
+Result<std::string> copy_whole_input(mode_t type) {
   const off_t size = bytes_waiting();
   if (size <= 0) return "";
   if (std::cmp_greater(size, kMaxDescriptorSize)) return fail(too_much_input());
@@ -129,6 +83,48 @@ Result<std::string> submitted_input() {
   if (bytes_waiting() < size) return "";
   if (copied != size) return fail(Code::io, "cannot read the standard input");
   return input;
+}
+
+// A shell waits for all of a pipeline anyway, so a slow first stage gets all the time that it needs.
+Result<std::string> take_whole_input(InputOrigin origin) {
+  std::string input(kMaxDescriptorSize + 1, '\0');
+  bool has_warned = false;
+  for (size_t size = 0; size < input.size();) {
+    while (!is_readable(kMillisecondsForWriter)) {
+      if (origin == InputOrigin::caller) return fail(unending_input());
+      if (!std::exchange(has_warned, true))
+        print_error("the job is submitted once its standard input has ended; give it /dev/null for none");
+    }
+    const ssize_t got = read(STDIN_FILENO, &input[size], input.size() - size);
+    if (got == 0) return input.substr(0, size);
+    if (got < 0 && errno != EINTR && errno != EAGAIN) return system_error("cannot read the standard input");
+    size += std::max<ssize_t>(got, 0);
+  }
+  return fail(too_much_input());
+}
+
+}  // namespace
+
+Result<std::string> submitted_input() {
+  struct stat status{};
+  if (fstat(STDIN_FILENO, &status) != 0) return "";
+  const mode_t type = status.st_mode & S_IFMT;
+  // A file that has been begun is a loop's list, or the calling script.
+  if (type == S_IFREG && lseek(STDIN_FILENO, 0, SEEK_CUR) == 0) return copy_whole_input(type);
+  if (type != S_IFIFO && type != S_IFSOCK) return "";
+  const InputOrigin origin = origin_of_input();
+  if (origin == InputOrigin::pipeline ||
+      (origin == InputOrigin::caller && is_readable(kMillisecondsForCaller)))
+    return take_whole_input(origin);
+  if (origin == InputOrigin::shared || origin == InputOrigin::hidden) {
+    fcntl(STDIN_FILENO, F_SETPIPE_SZ, kMaxDescriptorSize);
+    const bool is_meant = origin == InputOrigin::shared && is_readable(kMillisecondsForCaller);
+    if (is_complete(type, is_meant ? kMillisecondsForWriter : kMillisecondsForCaller))
+      return copy_whole_input(type);
+    if (is_meant) return fail(unending_input());
+  }
+  if (bytes_waiting() > 0) print_error("the job gets no standard input, since that pipe may be its caller's");
+  return "";
 }
 
 JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(replayed), reading_(loop, 1) {

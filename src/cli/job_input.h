@@ -14,7 +14,7 @@
 
 namespace wick::cli {
 
-// All the input of a job that is only submitted. None is consumed, since it may be a loop's list.
+// All the input of a job that is only submitted. What may be a loop's list is not consumed.
 Result<std::string> submitted_input();
 
 class JobInput {

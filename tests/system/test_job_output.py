@@ -162,6 +162,27 @@ class Reports(ClusterTest):
     def test_an_input_that_does_not_fit_is_refused(self):
         self.assertIn(b"1 MiB", self.cluster.run("submit", "sh", input=bytes(2 << 20), status=1).stderr)
 
-    @known_bug("a pipe that reaches `wick submit` through a wrapper cannot be told from a loop's list")
+    def test_nor_for_one_that_is_left_open_further_up(self):
+        launcher = ["sh", "-c", 'exec 3<&0 < /dev/null; (while [ -e /proc/$$/fd/3 ]; do :; done; '
+                    'exec "$@" <&3) & exec 3<&-; wait $!', "sh"]
+        with self.cluster.start("submit", "true", wrapper=launcher, stdin=subprocess.PIPE,
+                                stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as submit:
+            self.assertEqual((submit.wait(120), submit.stderr.read()), (0, b""))
+
+    def test_an_input_that_fits_may_come_in_writes_of_any_size(self):
+        script = "dd if=/dev/zero bs=2100 count=400 status=none | wick submit -- wc -c"
+        self.assertEqual(self.outputs_of_jobs(script), ["840000"])
+
+    def test_a_first_stage_may_be_silent_for_long(self):
+        script = ": > said; (until [ -s said ]; do sleep .1; done; echo echo ran) | wick submit sh 2> said"
+        self.assertEqual(self.outputs_of_jobs(script), ["ran"])
+
     def test_a_piped_script_passes_through_a_wrapper(self):
-        self.assertEqual(self.outputs_of_jobs("echo echo ran | timeout 99 wick submit sh"), ["ran"])
+        for wrapper in ("timeout 99", "flock lock timeout 99 env A=b"):
+            self.assertEqual(self.outputs_of_jobs(f"echo echo ran | {wrapper} wick submit sh"), ["ran"])
+            loop = f'seq 2 | while read n; do {wrapper} wick submit -- sh -c "echo $n; cat"; done'
+            self.assertEqual(self.outputs_of_jobs(loop), ["1", "2"])
+
+    @known_bug("a pipe that reaches `wick submit` through a script cannot be told from a loop's list")
+    def test_and_through_a_shell_function(self):
+        self.assertEqual(self.outputs_of_jobs("f() { wick submit sh; :; }; echo echo ran | f"), ["ran"])

@@ -1,0 +1,66 @@
+#include "cli/input_origin.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "platform/linux/read_file.h"
+
+namespace wick::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path folder_of(pid_t process) { return "/proc/" + std::to_string(process); }
+
+// It is 0 if there is none to be seen.
+pid_t parent_of(pid_t process) {
+  constexpr std::string_view kLabel = "\nPPid:";
+  const std::string status = read_file(AT_FDCWD, folder_of(process) / "status");
+  const size_t at = status.find(kLabel);
+  return at == std::string::npos ? 0 : std::atoi(&status[at + kLabel.size()]);
+}
+
+pid_t find_caller() {
+  const std::string own = '\0' + read_file(AT_FDCWD, "/proc/self/cmdline");
+  pid_t caller = getppid();
+  while (read_file(AT_FDCWD, folder_of(caller) / "cmdline").ends_with(own)) caller = parent_of(caller);
+  return caller;
+}
+
+// As far as this one process shows.
+InputOrigin origin_by(pid_t process, const fs::path& input) {
+  InputOrigin origin = InputOrigin::pipeline;
+  std::error_code error;
+  for (fs::directory_iterator at(folder_of(process) / "fd", error), end; at != end; at.increment(error)) {
+    std::error_code refusal;
+    const fs::path file = fs::read_symlink(at->path(), refusal);
+    if (refusal == std::errc::permission_denied) return InputOrigin::hidden;
+    if (file != input) continue;
+    if (at->path().filename() == "0") return InputOrigin::inherited;
+    const bool reads = (at->symlink_status(refusal).permissions() & fs::perms::owner_read) != fs::perms::none;
+    if (origin != InputOrigin::shared) origin = reads ? InputOrigin::shared : InputOrigin::caller;
+  }
+  return error ? InputOrigin::hidden : origin;
+}
+
+}  // namespace
+
+InputOrigin origin_of_input() {
+  std::error_code error;
+  const fs::path input = fs::read_symlink("/proc/self/fd/0", error);
+  const pid_t caller = find_caller();
+  const InputOrigin origin = origin_by(caller, input);
+  if (origin != InputOrigin::inherited && input.native().starts_with("socket:")) return InputOrigin::hidden;
+  if (origin != InputOrigin::pipeline) return origin;
+  // Whoever has adopted an orphan says nothing of where its input came from.
+  if (getsid(caller) != getsid(0)) return InputOrigin::hidden;
+  for (pid_t above = parent_of(caller); above != 0; above = parent_of(above)) {
+    const InputOrigin further = origin_by(above, input);
+    if (further == InputOrigin::caller) return further;
+    if (further == InputOrigin::inherited || further == InputOrigin::shared) return InputOrigin::shared;
+  }
+  return InputOrigin::pipeline;
+}
+
+}  // namespace wick::cli
