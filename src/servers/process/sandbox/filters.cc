@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -112,8 +111,7 @@ uint64_t mount_of_pipes() {
 // What a copy of a process's descriptor shows. It shows nothing if the machine forbids taking one.
 struct Probe {
   Probe(pid_t pid, int descriptor) {
-    const Descriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-    const Descriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
+    const Descriptor copy = copy_descriptor(pid, descriptor);
     struct stat status{};
     if (!copy || fstat(copy.get(), &status) != 0) return;
     is_pipe = S_ISFIFO(status.st_mode);
@@ -158,13 +156,15 @@ class Census {
       const std::set<pid_t> group = group_of(orphan);
       const std::optional<Input> input = spent_input_of(orphan, group);
       const auto holds_result = [&](pid_t pid) { return this->holds_result(processes_.at(pid)); };
-      // A shell's loop may open its file for each line.
-      const auto is_piped_subshell = [&] {
-        return processes_.at(orphan).is_only_forked && given().was_given_any(orphan);
-      };
-      if (!input || (input->unread == 0 && std::ranges::none_of(group, holds_result) && !is_piped_subshell()))
-        continue;
-      if (is_background(orphan, *input)) continue;
+      if (!input || is_background(orphan, *input)) continue;
+      if (input->unread == 0 && std::ranges::none_of(group, holds_result)) {
+        if (!given().was_given_any(orphan)) continue;
+        // A shell's loop may open its file for each line.
+        if (!processes_.at(orphan).is_only_forked) {
+          found.emptied.insert(group.begin(), group.end());
+          continue;
+        }
+      }
       members.insert(group.begin(), group.end());
       awaited.insert(input->kept_open_by.begin(), input->kept_open_by.end());
       found.unread += input->unread;
