@@ -43,6 +43,12 @@ class OutputTurns(RaceTest):
                                                            in_job=in_job)
                         self.assertEqual(found, (True, text))
 
+    def test_nor_by_removing_it(self):
+        for last in ("rm list", "rm list || :; printf $t- > list"):
+            found = self.update_across_the_end("printf new > list; touch stamp",
+                                               f"t=$(cat list); {END}; {last}")
+            self.assertEqual(found, (True, "new"), last)
+
     def test_however_it_has_got_the_bytes(self):
         program = "import os, sys; t = open('list').read(); os.system(sys.argv[1]); open('list', 'w')"
         for update in (f"read t < list || :; {END}; printf $t- > list", f"sort list > t; {END}; mv t list",
@@ -89,3 +95,15 @@ class OutputTurns(RaceTest):
         shell("mkdir turn; cat list; touch go", self.a)
         self.assertEqual((task.wait(300), (self.b / "list").read_text()), (125, "old"))
         self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/list"))
+
+    @known_bug("a scratch folder cannot be told from a lock under which an open log is read")
+    def test_a_task_that_has_a_shared_log_open_adds_to_it_beside_a_scratch_folder(self):
+        (self.a / "list").write_text("old ")
+        task = self.start_task("exec 3< list; echo; until [ -e go ]; do sleep 0.05; done; "
+                               "mkdir scratch; printf ours >> list; rmdir scratch", "list")
+        shell("printf 'theirs ' >> list; touch go", self.a)
+        self.assertEqual((task.wait(), (self.b / "list").read_text()), (0, "old theirs ours"))
+
+    @known_bug("a task fails if another replaces its temporary file just as it moves that onto an output")
+    def test_frames_that_share_a_temporary_name_and_allow_for_that_all_succeed(self):
+        self.job("echo {frame} > t; mv t out || echo {frame} > out", "--output=out", "--frames=1-100")

@@ -21,8 +21,13 @@ bool may_end_of(const std::string& status, int signal) {
   return !has_signal(status, "SigIgn", signal) && !(signal == SIGHUP && has_signal(status, "SigCgt", signal));
 }
 
+struct Stages {
+  std::set<pid_t> all;
+  std::set<pid_t> misled;  // Those that may take the end of their input for the end of their work.
+};
+
 // The processes whose standard input is a pipe from one that the signal may end, or from another of these.
-std::set<pid_t> later_stages(const ProcFolder& proc, int signal) {
+Stages later_stages(const ProcFolder& proc, int signal) {
   std::map<std::string, std::vector<pid_t>> readers;
   std::map<pid_t, std::vector<std::string>> fed;
   std::vector<pid_t> ending;
@@ -47,32 +52,54 @@ std::set<pid_t> later_stages(const ProcFolder& proc, int signal) {
       }
     }
   }
+  const std::set<pid_t> all = stages;
   // A loop's `gzip FILE` has only inherited the pipe, and will remove its source.
   std::erase_if(stages, [&](pid_t each) { return file_readers.contains(each); });
   // One that catches the signal knows of it, and may be finishing its last item.
   std::erase_if(stages, [&](pid_t each) { return has_signal(proc.read(each, "status"), "SigCgt", signal); });
-  return stages;
+  return {all, stages};
 }
 
 // A file that is read and written in place, such as a database, is no stream's copy.
-void leave_to_outcome(Inode& file, const std::function<bool(pid_t)>& is_stage) {
-  Writing& writing = *file.writing;
-  if (!writing.writers.is_log() && !writing.writers.is_mappable() &&
-      std::ranges::any_of(writing.writers.processes(), is_stage))
-    writing.undecided = true;
+bool may_be_cut(const Writing& writing, const std::function<bool(pid_t)>& is_misled) {
+  return !writing.closing && !writing.writers.is_log() && !writing.writers.is_mappable() &&
+         std::ranges::any_of(writing.writers.processes(), is_misled);
 }
 
 }  // namespace
 
 void CutPipelines::before_signal(int signal) {
   if (std::ranges::count(kRequestsToEnd, signal) == 0) return;
-  const auto stages = std::make_shared<std::set<pid_t>>();
+  const auto stages = std::make_shared<Stages>();
   const auto proc = tree_.processes.folder();
   const bool are_known = run_detached(tree_.loop, tree_.loop.now() + kPatienceWithProc,
                                       [=] { *stages = later_stages(*proc, signal); });
+  if (are_known) stages_.merge(stages->all);
+  const auto is_misled = [&](pid_t writer) { return !are_known || stages->misled.contains(writer); };
   for (const InodeRef& file : tree_.drafts.open_files()) {
-    if (file->writing && !file->writing->closing)
-      leave_to_outcome(*file, [&](pid_t writer) { return !are_known || stages->contains(writer); });
+    if (!file->writing || !may_be_cut(*file->writing, is_misled)) continue;
+    if (!std::exchange(file->writing->undecided, true)) files_.push_back(file);
+    for (const pid_t writer : file->writing->writers.processes()) {
+      if (is_misled(writer)) stages_.insert(writer);
+    }
+  }
+}
+
+void CutPipelines::before_removal(const Place& place, pid_t thread) {
+  const auto may_be_source = [&](const InodeRef& each) {
+    return each->is(EntryKind::file) && each->entry.size > 0 && std::ranges::count(files_, each) == 0;
+  };
+  if (files_.empty() ||
+      std::ranges::none_of(tree_.inodes.at_name(*place.parent, place.name), may_be_source) ||
+      !tree_.processes.is_or_descends_from(tree_.processes.process_of(thread),
+                                           [&](pid_t each) { return stages_.contains(each); }))
+    return;
+  tree_.drafts.wait_for_closes();
+  for (const InodeRef& file : std::exchange(files_, {})) {
+    const auto turn = take_turn(tree_.loop, *file);
+    if (!file->writing) continue;
+    file->writing->undecided = false;
+    if (file->writing->is(DraftState::held)) tree_.drafts.moved(*file);
   }
 }
 

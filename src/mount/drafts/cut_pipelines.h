@@ -2,8 +2,13 @@
 // that for the end of its work, and closes half a file. So the job's outcome decides about such a stage's
 // files.
 //
-// That leaves out what it opens after the signal, which may be a checkpoint, and all that it syncs.
+// That leaves out what it opens after the signal, which may be a checkpoint, and all that it syncs. A stage
+// that goes on to remove another file's bytes may be removing its source, so its files then stand too.
 #pragma once
+
+#include <set>
+
+#include "mount/fuse/inodes.h"
 
 namespace wick::mount {
 
@@ -15,9 +20,13 @@ class CutPipelines {
 
   // Blocks, but not for long.
   void before_signal(int signal);
+  // Before a name is removed or moved away. Blocks.
+  void before_removal(const Place& place, pid_t thread);
 
  private:
   Tree& tree_;
+  std::set<pid_t> stages_;
+  std::vector<InodeRef> files_;  // Those that wait for the outcome.
 };
 
 }  // namespace wick::mount

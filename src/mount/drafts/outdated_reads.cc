@@ -18,6 +18,11 @@ bool is_searching(const ProcFolder& proc, pid_t process) {
       });
 }
 
+std::unexpected<Error> read_too_early(const Place& place) {
+  return fail(Code::io, quoted_name(place.name) +
+                            " was read here after a task had written it, but before that task's end");
+}
+
 }  // namespace
 
 OutdatedReads::Name* OutdatedReads::find(const Place& place) {
@@ -103,20 +108,35 @@ bool OutdatedReads::is_fresh_script(const Read& read, pid_t thread) const {
   return output.starts_with("pipe:") && !read.outputs.contains(output);
 }
 
-Result<std::optional<uint64_t>> OutdatedReads::check_overwrite(const Place& place, pid_t thread) {
-  const Name* name = find(place);
-  if (name == nullptr) return std::nullopt;
+OutdatedReads::Read* OutdatedReads::read_got_by(const Place& place, pid_t thread) {
+  Name* name = find(place);
+  if (name == nullptr) return nullptr;
   const auto read = std::find_if(name->reads.rbegin(), name->reads.rend(), [&](const Read& each) {
     return has_got(each, thread).value_or(false) && !is_fresh_script(each, thread);
   });
-  if (read == name->reads.rend()) return std::nullopt;
+  return read == name->reads.rend() ? nullptr : &*read;
+}
+
+Result<std::optional<uint64_t>> OutdatedReads::check_overwrite(const Place& place, pid_t thread) {
+  const Read* read = read_got_by(place, thread);
+  if (read == nullptr) return std::nullopt;
   const uint64_t version = read->version;
   const std::optional<Entry> current = WICK_TRY(tree_.committer.current(place.target()));
   if (!current) return std::nullopt;
   if (current->capability.object == version) return current->version;
   forget(place, thread);
-  return fail(Code::io, quoted_name(place.name) +
-                            " was read here after a task had written it, but before that task's end");
+  return read_too_early(place);
+}
+
+// A script may ignore the refusal and go on to overwrite the file, so the read is not forgotten.
+Result<void> OutdatedReads::check_removal(const Place& place, pid_t thread) {
+  const Read* read = read_got_by(place, thread);
+  if (read == nullptr || read->has_refused_removal) return {};
+  const uint64_t version = read->version;
+  const std::optional<Entry> current = WICK_TRY(tree_.committer.current(place.target()));
+  if (!current || current->capability.object == version) return {};
+  if (Read* same = read_got_by(place, thread)) same->has_refused_removal = true;
+  return read_too_early(place);
 }
 
 void OutdatedReads::forget(const Place& place, pid_t thread) {

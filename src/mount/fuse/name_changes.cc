@@ -373,6 +373,8 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
   if (tree.walks.refuses_removal(request.thread(), place)) return request.refuse(EPERM);
+  WICK_TRY(tree.outdated_reads.check_removal(place, request.thread()));
+  tree.cut_pipelines.before_removal(place, request.thread());
   HardLinks links(tree);
   return change_names(tree, request, place, place, [&]() -> Result<void> {
     tree.brackets.before_removal(place);
@@ -389,6 +391,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
 Result<void> move_name(Tree& tree, Request& request, const Place& from, const Place& to, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
   tree.output_looks.overwrites(to, request.thread());
+  tree.cut_pipelines.before_removal(from, request.thread());
   HardLinks links(tree);
   return change_names(tree, request, from, to, [&]() -> Result<void> {
     // Linux sends this for two paths to one directory, or if the name changed between its two lookups.
