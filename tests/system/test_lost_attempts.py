@@ -96,6 +96,16 @@ class LostAttempts(MountTest):
                 shell(f"touch {name}", self.a)
                 self.job(":", f"--output={name}")
 
+    def test_so_it_does_if_a_retry_moves_it_aside_and_back(self):
+        step = "mv out bak; if [ -e stamp ]; then mv bak out; else echo new > out; touch stamp; exit 1; fi"
+        for size in (4, 1 << 20):
+            shell(f"rm -f ./*; head -c {size} /dev/urandom > out", self.a)
+            self.job("mv out bak; mv bak out", "--output=out")
+            said = self.job(step, "--output=out", "--retries=1", status=125).stderr
+            self.assertIn(b"an attempt that failed", said)
+            shell("touch out", self.a)
+            self.job(step, "--output=out")
+
     def test_a_commands_success_clears_only_its_own_mark(self):
         script = "echo $WHO >> log; touch $WHO; [ -e go ]"
         for who in "ab":

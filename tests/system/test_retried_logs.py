@@ -5,6 +5,7 @@ from mounts import MountTest, shell
 
 FIRST = "echo first >> log"
 SKIP = f"[ -e stamp ] || {{ {FIRST}; touch stamp; exit 1; }}; echo second >> log"
+MANY = "mkdir -p tiles; touch $(seq -f tiles/%0200g 60)"  # Their paths are too much for a trail.
 
 
 class RetriedLogs(MountTest):
@@ -61,6 +62,22 @@ class RetriedLogs(MountTest):
     def test_so_does_one_that_trusts_a_stamp_but_writes_the_same_lines(self):
         self.retried(f"{FIRST}; [ -e stamp ] || {{ touch stamp; exit 1; }}; echo second >> log", 0)
         self.assertEqual((self.b / "log").read_text(), "first\nsecond\n")
+
+    def test_so_does_one_that_ignores_more_files_than_a_trail_holds(self):
+        self.retried(f"echo $WICK_ATTEMPT >> log; [ $WICK_ATTEMPT = 2 ] || {{ {MANY}; exit 1; }}", 0)
+        self.assertEqual((self.b / "log").read_text(), "2\n")
+
+    def test_a_stamp_that_comes_after_so_many_still_counts(self):
+        for step in (f"[ -e new ] || {{ {FIRST}; touch new; }}", f"[ -d new ] || {{ {FIRST}; mkdir new; }}",
+                     f"[ ! -e todo ] || {{ {FIRST}; rm todo; }}"):
+            with self.subTest(step):
+                shell("rm -rf ./*; touch todo", self.a)
+                self.retried(f"echo head >> log; {MANY}; {step}; [ $WICK_ATTEMPT = 2 ]", 125)
+
+    def test_and_if_the_trails_of_other_frames_have_left_no_room(self):
+        many = "touch $(seq -f %0200g-{frame} 36)"
+        self.job(f"{FIRST}; {many}; exit 1", "--output=log", "--frames=1-33", status=1)
+        self.retried(f"[ -e new ] || {{ {FIRST}; touch new; {MANY}; exit 1; }}; echo second >> log", 125)
 
     @known_bug("a stamp that its tester rewrites or writes in cannot be told from a frame or its folder")
     def test_a_stamp_that_is_used_again_counts_too(self):

@@ -77,7 +77,7 @@ bool DroppedOutputs::has_lines() const {
 bool DroppedOutputs::has_longer_trail(const Output& output) const {
   const InodeRef log = log_at(output.place);
   return log && lines_size_of(*log) > 0 &&
-         (output.stamps != tree_.stamps.count() ||
+         (output.stamps != tree_.stamps.edition() ||
           (output.lines_size != lines_size_of(*log) && output.trails <= kMostTrailsWithLines));
 }
 
@@ -96,7 +96,7 @@ Result<void> DroppedOutputs::mark_one(const Client& client, Output& output) {
   edit.set_unfinished(true);
   if (const InodeRef log = log_at(place); log && lines_size_of(*log) > 0) {
     proto::Trail& trail = *edit.mutable_trail() = tree_.stamps.trail();
-    output.stamps = tree_.stamps.count();
+    output.stamps = tree_.stamps.edition();
     trail.set_lines_size(output.lines_size = lines_size_of(*log));
     if (++output.trails <= kMostTrailsWithLines) {
       if (const auto digest = digest_of_lines(log, output.lines_size)) trail.set_lines_digest(*digest);
@@ -131,6 +131,37 @@ Result<void> DroppedOutputs::mark(const Client& client, bool has_failed) {
                       [&](size_t index) { return mark_one(client, *due[index]); });
 }
 
+Result<void> DroppedOutputs::before_move_away(const Place& output) {
+  Output& known = outputs_.at(output.key());
+  if (known.marked || !known.has_old_version) return {};
+  proto::LookupRequest request;
+  request.add_names(output.name);
+  request.set_claimant(claimant_of(tree_.client));
+  const auto found = proto::DirectoryStub(tree_.client.session.kernel())
+                         .lookup(directory_of(output), request, {tree_.client.deadline()});
+  if (!found && is_outage(found.error())) return fail(found.error());
+  if (!found || !found->entry().outdated()) return {};
+  known.outdated_file =
+      WICK_TRY(tree_.committer.current(output.target())).value_or(Entry()).capability.object;
+  return {};
+}
+
+Result<void> DroppedOutputs::check_not_moved_back(std::span<const InodeRef> outputs) const {
+  for (const InodeRef& file : outputs) {
+    if (!file->parent || file->writing->draft || !file->is(EntryKind::file)) continue;
+    const Place place = {file->parent, file->entry.name};
+    const auto known = outputs_.find(place.key());
+    if (known == outputs_.end() || known->second.outdated_file != file->entry.capability.object) continue;
+    return fail(
+        Code::version_conflict,
+        fmt::format("its output {} was written by an attempt that failed or is still running, and this "
+                    "one has only moved the old version back; remove any stamp that says it is done, "
+                    "or touch it outside a job to accept the old version",
+                    quoted_name(place.path())));
+  }
+  return {};
+}
+
 Result<void> DroppedOutputs::before_other_change() {
   others_changed_ = true;
   if (outputs_.empty()) return {};
@@ -146,6 +177,7 @@ Result<void> DroppedOutputs::before_other_change() {
 void DroppedOutputs::after_failure() {
   // A job with a network or a segment can leave its stamp anywhere.
   if (!others_changed_ && tree_.behind.enabled()) return;
+  tree_.stamps.end();
   for (Output& output : outputs_ | std::views::values) {
     output.marked = false;
     output.trails = 0;
@@ -160,16 +192,13 @@ void DroppedOutputs::after_failure() {
 Result<void> DroppedOutputs::check_trail(const InodeRef& log, const proto::Trail& trail) const {
   if (trail.has_lines_digest() && digest_of_lines(log, trail.lines_size()) == trail.lines_digest()) return {};
   const std::optional<std::string> stamp = WICK_TRY(tree_.stamps.find_trusted(trail));
-  // One that has changed as many names as were recorded has most likely begun afresh.
-  const bool has_done_less = trail.has_more() && std::cmp_less(tree_.stamps.count(), trail.stamps_size());
-  if (!stamp && !has_done_less) return {};
+  if (!stamp) return {};
   return fail(
       Code::version_conflict,
       fmt::format("what an earlier attempt appended to {} was dropped, and this one may have skipped it "
                   "because of that attempt's change to {}; undo that, or touch the log outside a job to "
                   "go on without those lines",
-                  quoted_name(Place{log->parent, log->entry.name}.path()),
-                  stamp ? quoted_name(*stamp) : "more files than could be recorded"));
+                  quoted_name(Place{log->parent, log->entry.name}.path()), *stamp));
 }
 
 Result<std::string> DroppedOutputs::check_dropped_lines(std::span<const InodeRef> outputs) const {

@@ -31,6 +31,10 @@ class DroppedOutputs {
   }
   // Whether the task has appended to any output.
   bool has_lines() const;
+  // Before an output is renamed, which gives it this task's own mark. Blocks.
+  Result<void> before_move_away(const Place& output);
+  // Fails if one of these is only its name's outdated version, which the task has moved away and back.
+  Result<void> check_not_moved_back(std::span<const InodeRef> outputs) const;
   // Before a change to any other name. Blocks. If it fails, so do the job and all its later changes.
   Result<void> before_other_change();
   // Also covers stamps that came before the output, and versions that others have saved since the mark.
@@ -46,6 +50,7 @@ class DroppedOutputs {
     bool has_old_version = false;
     bool changed = false;
     bool marked = false;
+    uint64_t outdated_file = 0;  // The object that the task has moved away, if it was outdated then.
     // What a log's trail was last made from.
     size_t stamps = 0;
     uint64_t lines_size = 0;

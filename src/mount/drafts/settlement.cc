@@ -37,6 +37,7 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   if (!command_succeeded) return {};
   const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
   WICK_TRY(tree_.open_changes.settle());
+  WICK_TRY(tree_.dropped_outputs.check_not_moved_back(tree_.drafts.held_files()));
   dropped_lines_ = WICK_TRY(outlast_outage(
       tree_.loop, [this] { return tree_.dropped_outputs.check_dropped_lines(tree_.drafts.held_files()); }));
   if (!verdict(held)) return {};

@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kMostUses = 1 << 17;
 constexpr size_t kMostPathBytes = 8 << 10;
+// A trail may be an attempt's last, so it covers this much of the time to come.
+constexpr int64_t kTimeAhead = Duration(2s).count();
+constexpr int64_t kClockError = Duration(50ms).count();
 
 uint64_t digest_of(const PlaceKey& key) {
   return XXH3_64bits_withSeed(key.second.data(), key.second.size(), key.first);
@@ -37,10 +40,14 @@ Stamps::Use Stamps::known(const PlaceKey& key) const {
   return found == uses_.end() ? Use() : found->second;
 }
 
-void Stamps::looked_up(const Place& place, bool found, pid_t thread) {
+void Stamps::looked_up(const Place& place, const Inode* found, pid_t thread) {
   Use* use = use_of(place.key());
-  if (use != nullptr && !use->is_changed && (!use->look || use->look->found != found))
-    use->look = Look{thread, found, ++clock_};
+  const bool exists = found != nullptr;
+  if (use == nullptr || use->is_changed || (use->look && use->look->found == exists)) return;
+  use->look = Look{thread, exists, ++clock_};
+  if (!exists || !sees_every_look_ || tree_.outputs.covers(place)) return;
+  use->look->name = place.name;
+  use->look->changed = found->entry.changed;
 }
 
 void Stamps::listed(const Inode& directory) {
@@ -60,6 +67,7 @@ void Stamps::may_change(const Place& place, pid_t thread) {
   if (use == nullptr) return;
   if (tree_.outputs.covers(place) && wrote_output_at_.size() < kMostUses) wrote_output_at_[thread] = ++clock_;
   if (std::exchange(use->is_changed, true)) return;
+  if (!tree_.outputs.covers(place)) ++count_;
   const std::optional<Look> look = use->look;
   use->existed = look ? look->found : !tree_.inodes.at_name(*place.parent, place.name).empty();
   if (look) {
@@ -89,18 +97,30 @@ void Stamps::note_change(const Place& place) {
   if (!place.parent || tree_.outputs.empty() || tree_.outputs.covers(place) || left_.contains(place.key()))
     return;
   const bool is_early = !has_more_ && !tree_.dropped_outputs.has_lines();
-  if (is_early && left_bytes_ > kMostPathBytes) {
-    std::erase_if(left_, [&](const auto& each) { return is_preparation(each.second); });
-    left_bytes_ = trail().ByteSizeLong();
+  const bool existed = has_missed_uses_ || known(place.key()).existed;
+  size_t& bytes = left_bytes_[existed ? 1 : 0];
+  if (is_early && !existed && bytes > kMostPathBytes) {
+    std::erase_if(left_, [&](const auto& each) {
+      const bool goes = is_preparation(each.second);
+      if (goes) bytes -= each.second.stamp.ByteSizeLong();
+      return goes;
+    });
   }
-  has_more_ = left_bytes_ > kMostPathBytes;
-  if (has_more_) return;
+  const bool fits = bytes <= kMostPathBytes;
+  const int64_t now = tree_.committer.wall_time();
+  if (!fits && std::exchange(has_more_, true) && now + kTimeAhead / 2 < ends_by_) return;
+  ++edition_;
+  if (began_ == 0 && !(is_early && fits)) began_ = now;
+  ends_by_ = now + kTimeAhead;
+  if (!fits) return;
   proto::Trail::Stamp stamp;
   stamp.set_path(place.path());
-  stamp.set_existed(has_missed_uses_ || known(place.key()).existed);
-  left_bytes_ += stamp.ByteSizeLong();
+  stamp.set_existed(existed);
+  bytes += stamp.ByteSizeLong();
   left_.try_emplace(place.key(), place, std::move(stamp), is_early);
 }
+
+void Stamps::end() { ends_by_ = tree_.committer.wall_time() + kClockError; }
 
 proto::Trail Stamps::trail() const {
   proto::Trail trail;
@@ -108,6 +128,9 @@ proto::Trail Stamps::trail() const {
     if (!tree_.outputs.covers(left.place) && !is_preparation(left)) *trail.add_stamps() = left.stamp;
   }
   trail.set_has_more(has_more_);
+  trail.set_count(count_);
+  trail.set_began(began_ != 0 ? began_ : ends_by_);
+  trail.set_ended_by(ends_by_);
   return trail;
 }
 
@@ -126,11 +149,23 @@ Result<bool> Stamps::trusts(const proto::Trail::Stamp& stamp) {
   return exists != stamp.existed() && known({folder->object, ""}).look;
 }
 
+std::optional<std::string> Stamps::find_unrecorded(const proto::Trail& earlier) const {
+  if (!earlier.has_more() || count_ >= earlier.count()) return std::nullopt;
+  for (const Use& use : uses_ | std::views::values) {
+    if (use.look && (use.is_trusted || !(use.is_changed || use.is_tool)) &&
+        use.look->changed > earlier.began() && use.look->changed <= earlier.ended_by())
+      return quoted_name(use.look->name);
+  }
+  if ((!sees_every_look_ || has_missed_uses_) && std::cmp_less(count_, earlier.stamps_size()))
+    return "more files than could be recorded";
+  return std::nullopt;
+}
+
 Result<std::optional<std::string>> Stamps::find_trusted(const proto::Trail& earlier) {
   for (const proto::Trail::Stamp& stamp : earlier.stamps()) {
-    if (WICK_TRY(trusts(stamp))) return stamp.path();
+    if (WICK_TRY(trusts(stamp))) return quoted_name(stamp.path());
   }
-  return std::nullopt;
+  return find_unrecorded(earlier);
 }
 
 }  // namespace wick::mount

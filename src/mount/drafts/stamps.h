@@ -4,8 +4,12 @@
 // An attempt *trusts* a stamp if it reads it, or looks at it and then leaves it. It does not if it only goes
 // on to change it, as `>`, `cp` and `rm` do, nor if that is a folder in which it writes or a file that it
 // locks.
+//
+// A trail has room for only so many paths. The other stamps are known by the time in which they were changed.
+// Others may have changed names then too, so those count only if the later attempt has changed fewer names.
 #pragma once
 
+#include <array>
 #include <map>
 #include <unordered_map>
 
@@ -26,7 +30,7 @@ class Stamps {
   bool sees_every_look() const { return sees_every_look_; }
 
   // These do nothing unless the task has declared outputs, and never block.
-  void looked_up(const Place& place, bool found, pid_t thread);
+  void looked_up(const Place& place, const Inode* found, pid_t thread);
   void listed(const Inode& directory);
   void opened_to_read(const Inode& file);
   void locked(const Inode& file);
@@ -34,10 +38,13 @@ class Stamps {
   void may_change(const Place& place, pid_t thread);
   void note_change(const Place& place);
 
-  // Rises whenever `trail` changes.
-  size_t count() const { return left_.size() + (has_more_ ? 1 : 0); }
+  // The attempt will change nothing more.
+  void end();
+
+  // Rises whenever the servers must be given the trail again.
+  size_t edition() const { return edition_; }
   proto::Trail trail() const;
-  // The path of a stamp of an earlier attempt that this one trusts. Blocks.
+  // A stamp of an earlier attempt that this one trusts, in words for a report. Blocks.
   Result<std::optional<std::string>> find_trusted(const proto::Trail& earlier);
 
  private:
@@ -45,6 +52,9 @@ class Stamps {
     pid_t thread = 0;
     bool found = false;
     uint64_t at = 0;
+    // Only a retry keeps these two, of what it has found.
+    std::string name = {};
+    int64_t changed = 0;
   };
   struct Use {
     std::optional<Look> look;  // The first since another last made or removed it, and before any change.
@@ -65,6 +75,7 @@ class Stamps {
   Use* use_of(const Inode& inode);
   Use known(const PlaceKey& key) const;
   Result<bool> trusts(const proto::Trail::Stamp& stamp);
+  std::optional<std::string> find_unrecorded(const proto::Trail& earlier) const;
 
   Tree& tree_;
   bool sees_every_look_ = false;
@@ -73,8 +84,13 @@ class Stamps {
   bool has_missed_uses_ = false;
   std::unordered_map<pid_t, uint64_t> wrote_output_at_;  // By thread.
   std::map<PlaceKey, Left> left_;
-  size_t left_bytes_ = 0;
+  // For new names, and for those that existed. A removed name has no time, so it must not be crowded out.
+  std::array<size_t, 2> left_bytes_ = {};
   bool has_more_ = false;
+  size_t count_ = 0;
+  size_t edition_ = 0;
+  int64_t began_ = 0;
+  int64_t ends_by_ = 0;
 };
 
 }  // namespace wick::mount

@@ -258,7 +258,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   // The name may change while the other is looked up.
   if (found && tell_from_twin(tree, *parent, *found)) found = WICK_TRY(find(tree, parent, name));
   if (!tree.outputs.empty() && !tree.inputs.is_lister(request.thread())) {
-    tree.stamps.looked_up({parent, name}, found != nullptr, request.thread());
+    tree.stamps.looked_up({parent, name}, found.get(), request.thread());
     WICK_TRY(tree.output_looks.looked_up({parent, name}, found.get(), request.thread()));
   }
   tree.index.looked_up(*parent, name);

@@ -43,6 +43,9 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
     tree.dropped_outputs.note(output, has_old_version(tree, output), changes_others);
     tree.output_times.watch(output);
   }
+  if (places.size() == 2 && places.front().parent && !outputs.empty() &&
+      outputs.front().key() == places.front().key())
+    WICK_TRY(tree.dropped_outputs.before_move_away(outputs.front()));
   if (!changes_others) return {};
   tree.output_intents.before_other_change();
   return tree.dropped_outputs.before_other_change();

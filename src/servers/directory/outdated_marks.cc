@@ -33,7 +33,8 @@ void set_trail(stored::Marks& marks, stored::Marks::Mark& mark, const stored::St
   if (!put.has_trail()) return;
   mark.set_trail(put.trail());
   if (marks.ByteSizeLong() <= kMostTrailBytes) return;
-  proto::Trail unknown;
+  auto unknown = parse_record<proto::Trail>(put.trail());
+  unknown.clear_stamps();
   unknown.set_has_more(true);
   mark.set_trail(unknown.SerializeAsString());
 }
