@@ -59,6 +59,7 @@ struct HistoryKeeper::Case {
     std::vector<Home> homes;
     uint64_t unsaved_from = 0;
     bool is_partial = false;
+    bool is_homeless = false;  // Every one of those directories has been removed or revoked.
     std::optional<LateLog> late_log = std::nullopt;
   };
 
@@ -98,6 +99,7 @@ struct HistoryKeeper::Case {
       if (kept || (kept.error().code != Code::not_found && kept.error().code != Code::bad_capability))
         return kept.has_value();
     }
+    work.is_homeless = true;
     return false;
   }
 
@@ -142,7 +144,8 @@ void HistoryKeeper::keep(const Inode& inode) {
     work.late_log.emplace(inode);
   client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
                                       for_job = for_job_, ended = ended_]() mutable {
-    if (!one->save(client, work, ended.use_count() < kMostWaiting) && !for_job && work.draft)
+    if (!one->save(client, work, ended.use_count() < kMostWaiting) && work.draft &&
+        (!for_job || work.is_homeless))
       one->save_locally(loop, work);
     if (!for_job)
       run_detached(loop, Instant(), [said = one->text()] { syslog(LOG_WARNING, "%s", said.c_str()); });
