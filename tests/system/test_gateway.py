@@ -65,6 +65,23 @@ for more in (100, 156):
         print(error.code)
 """
 
+# A call that has timed out shows that what was sent before it has had time to arrive.
+LEAVE = """
+import contextlib, os, socket, time, wick
+def call(payload, timeout):
+    with contextlib.suppress(wick.Error, wick.OutcomeUnknown):
+        wick.connect().call(os.environ["BUSY"], 1, payload, timeout=timeout)
+with socket.socket(socket.AF_UNIX) as caller:
+    caller.connect(os.environ["WICK_GATEWAY"])
+    caller.sendall(f"call {os.environ['BUSY']} 1 600000 4\\ndead".encode())
+    call(b"late", 0.5)
+call(b"late", 0.5)
+os.write(1, b"left\\n")
+while not os.path.exists("free"):
+    time.sleep(0.05)
+call(b"next", 60)
+"""
+
 
 @unittest.skipIf(SANITIZED, "a job cannot load the sanitizer's runtime into Python")
 class WithPython(ClusterTest):
@@ -124,6 +141,25 @@ class Gateway(WithPython):
         for call in held:
             call.result()
         self.assertEqual(self.w.call(capability, 2, b"next"), b"next")
+
+    def test_nor_does_one_whose_caller_is_killed_while_its_job_goes_on(self):
+        go, calls = threading.Event(), []
+        capability = self.serve("killed", lambda object, rights, op, payload:
+                                calls.append(payload) or go.wait() and b"")
+        threads = self.enterContext(ThreadPoolExecutor(32))
+        self.addCleanup(go.set)
+        held = [threads.submit(self.w.call, capability, 1, timeout=120) for _ in range(32)]
+        eventually(lambda: len(calls) == 32)
+        job = self.cluster.text("submit", "--cwd=/software", f"--call=BUSY={capability}", "--",
+                                PYTHON, "-Bc", LEAVE)
+        self.addCleanup(self.cluster.run, "kill", job, status=None)
+        self.assertEqual(eventually(lambda: self.cluster.text("logs", job)), "left")
+        go.set()
+        for call in held:
+            call.result()
+        self.cluster.run("put", "-", "/software/free")
+        eventually(lambda: b"next" in calls)
+        self.assertEqual(calls[32:], [b"next"])
 
     def test_a_service_that_was_replaced_is_not_started_again(self):
         old = self.w.submit([PYTHON, "-Bc", SERVE], "/software", service=True)

@@ -1,6 +1,7 @@
 #include "client/service/gateway_stream.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -40,6 +41,13 @@ Result<size_t> GatewayStream::receive(char* into, size_t most, int flags) {
     if (size > 0) return size;
     if (size == 0 || errno != EAGAIN) return fail(Code::unavailable, "the gateway's connection has closed");
   }
+}
+
+// An end that has sent more, or has only finished sending, leaves the socket readable.
+void GatewayStream::wait_for_hangup() {
+  constexpr Duration kLookEvery = 100ms;
+  loop_.wait_readable(socket_.get());
+  for (pollfd state{socket_.get(), 0, 0}; poll(&state, 1, 0) != 1;) loop_.sleep_for(kLookEvery);
 }
 
 Result<GatewayStream::Header> GatewayStream::read_header() {

@@ -34,6 +34,8 @@ class GatewayStream {
   Result<void> write_outcome(const Result<Bytes>& outcome);
   // A broken stream is `outcome_unknown`.
   Result<Bytes> read_outcome();
+  // Blocks until the other end has closed, and can read no answer.
+  void wait_for_hangup();
 
  private:
   Result<size_t> receive(char* into, size_t most, int flags);

@@ -131,7 +131,17 @@ class LinuxGateway final : public Gateway {
                 : fail(timed.error()));
     }
     std::string payload = WICK_TRY(stream.read_payload(header));
-    return stream.write_outcome(call(header.words[1], header.words[2], std::move(payload), deadline));
+    Result<Bytes> reply = fail(Code::outcome_unknown, "the caller has gone");
+    Threads calling(loop_);
+    calling.spawn([&] { reply = call(header.words[1], header.words[2], std::move(payload), deadline); });
+    Threads watching(loop_);
+    watching.spawn([&] {
+      stream.wait_for_hangup();
+      calling.cancel();
+    });
+    calling.join();
+    watching.cancel();
+    return stream.write_outcome(reply);
   }
 
   Result<Bytes> call(std::string_view target, const std::string& operation_text, std::string payload,
