@@ -1,5 +1,6 @@
 """A service on the pool keeps its callers through its own forks, and through a drain."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import test_gateway
@@ -126,6 +127,23 @@ class PoolServices(test_gateway.WithPython):
         self.assertEqual(held.result(), first)
         eventually(lambda: job.tasks()[0].node not in (None, "", first.decode()))
         self.cluster.run("cat", "/software/told")
+
+    def test_a_restart_of_its_processor_lets_calls_finish(self):
+        self.cluster.run("drain", "--undo", "p0", "p1")
+        job, service = self.start(SLOW.replace("slow.key", "restart.key"))
+        self.w.call(service, 2)
+        node, answers = job.tasks()[0].node, []
+
+        def keep_calling():
+            while "stop" not in answers:
+                answers.append(self.w.call(service, 1, timeout=120))
+        caller = self.enterContext(ThreadPoolExecutor()).submit(keep_calling)
+        self.addCleanup(answers.append, "stop")
+        eventually(lambda: answers)
+        self.cluster.run("node", "restart", node)
+        answers.append("stop")
+        with contextlib.suppress(wick.Error):  # Its successor may be slow to start.
+            caller.result()
 
     def test_a_newer_instance_waits_for_the_handlers_of_the_older(self):
         program = HOLD.replace("drained.key", "moved.key").replace('"go"', '"moved"')

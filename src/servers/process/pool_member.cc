@@ -16,6 +16,8 @@ using proto::Ending;
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLeavingTimeout = 1s;
+// A processor that is told to stop lets its services finish their calls for this long.
+constexpr Duration kTimeForCalls = 3s;
 constexpr Duration kPreparedLife = 1s;
 constexpr Duration kPatienceWithLogs = 15s;
 // The leader has been silent for about twice this long already.
@@ -89,6 +91,11 @@ void PoolMember::report_again(const proto::Fence& fence) {
 void PoolMember::leave() {
   leaving_ = true;
   pulser_.cancel();
+  Threads holders(loop_);
+  for (const auto& [epoch, attempt] : attempts_) {
+    holders.spawn([this, process = attempt.process] { process->hold_callers(loop_.now() + kTimeForCalls); });
+  }
+  holders.join();
   for (const auto& [epoch, attempt] : attempts_) {
     if (!attempt.process->ending()) give_up(epoch);
   }

@@ -169,6 +169,10 @@ void Process::set_paused(bool paused, uint64_t turn) {
   sandbox_->set_paused(paused);
 }
 
+void Process::hold_callers(Instant deadline) const {
+  if (const auto gateway = order_.gateway; gateway && running_) gateway->hold_callers(deadline);
+}
+
 void Process::terminate(Ending::Cause cause, std::string reason) {
   if (killed_ || terminated_) return;
   if (!running_ || order_.grace == 0s) return kill(cause, std::move(reason));

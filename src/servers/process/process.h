@@ -56,6 +56,8 @@ class Process {
   uint64_t take_turn() { return ++turns_; }
   // Does nothing unless the turn is later than the last that took effect.
   void set_paused(bool paused, uint64_t turn);
+  // Makes a service's new calls wait, and blocks while others are in progress, until the deadline.
+  void hold_callers(Instant deadline) const;
   // Asks it to end, and kills it after its grace period.
   void terminate(proto::Ending::Cause cause, std::string reason);
   void kill(proto::Ending::Cause cause, std::string reason);
