@@ -170,6 +170,17 @@ class RunningProcessors(ClusterTest):
         cluster.run("drain", "--undo", "p0")
         cluster.run("wait", job, seconds=60)
 
+    def test_nor_does_a_service_that_was_killed(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        job = cluster.json("submit", "--service", "--", "sh", "-c", "echo started; exec sleep 600")["id"]
+        eventually(lambda: cluster.text("logs", job, status=None) == "started")
+        copy_servers(cluster)
+        go_back(cluster, to_the_copies=False)
+        cluster.run("kill", job)
+        go_back(cluster)
+        cluster.run("run", "--", "true", seconds=60)
+        self.assertIn((job, True), [(each["id"], each["paused"]) for each in cluster.json("jobs")["jobs"]])
+
     def test_a_task_whose_ending_was_given_up_is_lost(self) -> None:
         cluster = self.new_cluster().up(processors=1)
         job = cluster.json("submit", "--", "sh", "-c", "echo started; exec sleep 600")["id"]

@@ -68,11 +68,9 @@ Result<void> Farm::hold_restored_jobs() {
   if (!WICK_TRY(is_new_loss(journal, Table::held_in, era))) return {};
   for (auto next = jobs.unfinished().begin(); next != jobs.unfinished().end();) {
     const std::shared_ptr<Job> job = next->second;
-    if (!job->record.service()) {
-      job->record.set_paused(true);
-      job->record_changed = true;
-      jobs.changed(*job);
-    }
+    job->record.set_paused(true);
+    job->record_changed = true;
+    jobs.changed(*job);
     WICK_TRY(journal.pace());
     next = jobs.unfinished().upper_bound(job->id());
   }
