@@ -32,3 +32,6 @@ Outputs that are edited or rewritten from their old version are left out. `ar` r
 
 Three programs make the calls of sound ones: one that tests a stamp and rewrites it before it logs anything, one whose stamp is a folder that it writes in, and one whose stamp is outside the name space.
 So does one whose stamp has bytes, or is a folder, and comes before its first line. They get only the remark in their report. All but the third have a test that is expected to fail.
+
+One more rule was weighed for these: a name is a stamp if the failed attempt looked at it, logged, and then changed it, and the retry logs nothing in between.
+But `if not exists(d): log("making", d); mkdir(d)` does just that, and each of its retries would fail. It was not built.

@@ -11,6 +11,14 @@ ClockStopWatch::ClockStopWatch(Loop& loop, std::function<void(const ClockStop&)>
 
 ClockStops& ClockStops::of(Loop& loop) { return loop.scheduler().clock_stops(); }
 
+Duration ClockStops::slowed_by(Instant now) {
+  if (now >= slowing_due_) {
+    slowed_by_ = read_slowing();
+    slowing_due_ = now + 10ms;
+  }
+  return slowed_by_;
+}
+
 void ClockStops::report(const ClockStop& stop, Instant now) {
   last_noticed_ = now;
   // A callback may end other watches.

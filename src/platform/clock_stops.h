@@ -34,10 +34,16 @@ class ClockStops {
   bool ran_since(Instant asked) const { return asked > last_noticed_; }
   void report(const ClockStop& stop, Instant now);
 
+  // The time that a time daemon has so far taken off this machine's clock, by slowing it. That is no stop.
+  Duration slowed_by(Instant now);
+  std::function<Duration()> read_slowing = [] { return Duration(); };
+
  private:
   friend class ClockStopWatch;
 
   Instant last_noticed_ = Instant::min();
+  Duration slowed_by_{};
+  Instant slowing_due_ = Instant::min();
   detail::Link watches_;
 };
 

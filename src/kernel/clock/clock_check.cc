@@ -40,8 +40,9 @@ void ClockCheck::add_witness(const Port& witness) {
 }
 
 void ClockCheck::compare(ServerClock& clock, const Timestamps& packet, bool independent, Instant now) {
+  const Duration slowed_by = ClockStops::of(loop_).slowed_by(now);
   // Every channel shows the same stop at its next packet, so only the first one reports it.
-  if (const Duration lost = clock.lost(packet, now);
+  if (const Duration lost = clock.lost(packet, now, slowed_by);
       lost > 0ns && ClockStops::of(loop_).ran_since(clock.compared_at())) {
     ++loop_.counter("kernel_clock_stops_total");
     ClockStops::of(loop_).report({lost, relied_until_ > clock.compared_at()}, now);
@@ -49,7 +50,7 @@ void ClockCheck::compare(ServerClock& clock, const Timestamps& packet, bool inde
   // After a long quiet, a channel's margin would hide a stop that the witnesses can show.
   if (clock.compared_at() + longest_lease_ < verified_to_) clock.begin_again(now);
   const bool is_witness = knew_before(clock, now);
-  clock.note(packet, now);
+  clock.note(packet, now, slowed_by);
   if (!packet.echo || !independent || !is_witness) return;
   verified_to_ =
       std::max(verified_to_, std::min(now, now - between(*packet.echo, reading_at(now)) + kRounding));

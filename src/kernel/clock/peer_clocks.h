@@ -29,20 +29,24 @@ struct Timestamps {
 // delay of a packet can pass for a stop.
 class ServerClock {
  public:
-  // The time that this machine has certainly lost since `compared_at`, or zero.
-  Duration lost(const Timestamps& packet, Instant now) const {
+  // The time that this machine has certainly lost since `compared_at`, or zero. `slowed_by` is as in
+  // `ClockStops`.
+  Duration lost(const Timestamps& packet, Instant now, Duration slowed_by) const {
     if (first_compared_at_ == kNever) return 0ns;
     const Duration leap = between(most_ahead_, packet.clock - reading_at(now));
-    // The margin of a tenth allows for a time daemon, which may speed a clock up by a twelfth.
-    return leap > kLeastStop + (now - compared_at_) / 10 ? leap : 0ns;
+    const Duration quiet = now - compared_at_;
+    const Duration slowed = std::max(std::min(slowed_by - slowed_by_, quiet / 9), Duration());
+    // The margin of a tenth allows for the server's time daemon, which may speed its clock up by a twelfth.
+    return leap > kLeastStop + slowed + (quiet + slowed) / 10 ? leap : 0ns;
   }
 
-  void note(const Timestamps& packet, Instant now) {
+  void note(const Timestamps& packet, Instant now, Duration slowed_by) {
     const ClockReading least_ahead = packet.clock - reading_at(now);
     if (packet.echo) {
       most_ahead_ = packet.clock - *packet.echo;
       first_compared_at_ = std::min(first_compared_at_, now);
       compared_at_ = now;
+      slowed_by_ = slowed_by;
     }
     if (between(most_ahead_, least_ahead) > 0ns) most_ahead_ = least_ahead;
   }
@@ -62,6 +66,7 @@ class ServerClock {
   ClockReading most_ahead_ = 0;
   Instant first_compared_at_ = kNever;
   Instant compared_at_;
+  Duration slowed_by_{};  // At that time.
 };
 
 // Anyone can be a client, so a leap in its clock only puts its own calls in doubt until a server has been

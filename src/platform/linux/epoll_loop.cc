@@ -18,9 +18,21 @@
 namespace wick {
 namespace {
 
+Duration read_slowing() {
+  // The thread may be held up between two readings.
+  for (;;) {
+    const Duration slewed = read_clock(CLOCK_MONOTONIC);
+    const Duration raw = read_clock(CLOCK_MONOTONIC_RAW);
+    if (read_clock(CLOCK_MONOTONIC) - slewed < 1ms) return raw - slewed;
+  }
+}
+
 class EpollLoop final : public LinuxLoop {
  public:
-  explicit EpollLoop(Waiting waiting) : waiting_(waiting) { WICK_CHECK(doorbell_listener_.registered()); }
+  explicit EpollLoop(Waiting waiting) : waiting_(waiting) {
+    WICK_CHECK(doorbell_listener_.registered());
+    scheduler().clock_stops().read_slowing = read_slowing;
+  }
 
   Instant now() const override { return Instant(read_clock(CLOCK_BOOTTIME)); }
   int64_t wall_time() const override { return read_clock(CLOCK_REALTIME).count(); }
