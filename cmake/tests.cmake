@@ -72,7 +72,9 @@ foreach(file ${system_tests})
 endforeach()
 set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
 set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 33 faults in turn.
-set_tests_properties(system.random_recoveries PROPERTIES TIMEOUT 1800) # The sanitizers slow its restarts sevenfold.
+if(WICK_SANITIZE)
+  set_tests_properties(system.random_recoveries PROPERTIES TIMEOUT 1800) # The sanitizers slow its restarts sevenfold.
+endif()
 # These hold a lease of 0.2 s or time their commands, so they get a quiet machine.
 set_tests_properties(system.late_replies system.timeouts PROPERTIES PROCESSORS 16)
 # These mostly wait, so they start first.

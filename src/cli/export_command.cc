@@ -12,6 +12,7 @@
 #include "cli/with_target.h"
 #include "client/files/hash_tree.h"
 #include "client/names/branch.h"
+#include "client/names/scaffold.h"
 #include "client/names/tree_progress.h"
 #include "client/names/tree_stamps.h"
 #include "platform/linux/offloaded.h"
@@ -109,6 +110,7 @@ class Exporter {
   }
 
   Result<void> write_entry(const Entry& entry, const Branch& parent) {
+    if (is_scaffold(entry)) return {};
     const std::string path = parent.path(entry.name);
     if (entry.kind == EntryKind::directory) {
       Result<Level> level = open(entry, parent.below(entry));

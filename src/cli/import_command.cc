@@ -53,6 +53,12 @@ Result<void> check_place(const Place& place) {
   return {};
 }
 
+// An archive that tar has made of a mount can have the unfinished copy of a seal.
+bool is_in_scaffold(const TarEntry& entry, std::span<const std::string> place) {
+  if (entry.type != Type::directory && !place.empty()) place = place.first(place.size() - 1);
+  return std::ranges::any_of(place, is_scaffold_name);
+}
+
 constexpr Duration kPatienceWithStream = 3s;
 
 NameOptions attributes_of(const TarEntry& entry) { return {.mode = entry.mode, .modified = entry.modified}; }
@@ -183,6 +189,7 @@ class Importer {
       const Place place = place_of((*entry)->path);
       if (std::ranges::count(place, "..") != 0)
         return stop((*entry)->path, {Code::invalid, "it would lie outside the target"});
+      if (is_in_scaffold(**entry, place)) continue;
       losses_.add(**entry);
       const Result<void> taken = take(**entry, place);
       if (!taken) passed_over_.insert(place);
@@ -273,6 +280,7 @@ class Importer {
         if (!std::exchange(watching_, true)) watcher_.spawn([this] { stop_at_signal(); });
         target = directory.scaffold.emplace(client_, parent, target.names.back()).place();
         directory.to_be_sealed = true;
+        if (cleared_.insert(parent.text()).second) WICK_TRY(directory.scaffold->clear_ground());
         return directory.scaffold->make(std::nullopt);
       }
     }
@@ -541,6 +549,7 @@ class Importer {
   TreeProgress walk_{print_error};
   Progress progress_{loop_};
   bool reading_ = true;
+  std::set<std::string> cleared_;  // The capabilities of the directories that it has built in.
   bool watching_ = false;
   Threads savers_{loop_};
   Threads watcher_{loop_};

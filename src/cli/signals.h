@@ -50,14 +50,16 @@ inline std::vector<int> ending_signals() {
   return numbers;
 }
 
-// Blocks this Wick thread until one of those comes. Afterwards, and if it is cancelled, they act as usual.
+// Blocks this Wick thread until one of those comes. Afterwards, and if it is cancelled, they act as usual,
+// but for a second SIGTERM. `timeout` sends two at once, and the second must not end the cleaning up.
 inline void wait_for_ending_signal(LinuxLoop& loop) {
   sigset_t before;
   pthread_sigmask(SIG_BLOCK, nullptr, &before);
   const Descriptor signals = catch_signals(ending_signals());
   const Finally restore([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  for (signalfd_siginfo info = {}; read(signals.get(), &info, sizeof info) < 0;)
-    loop.wait_readable(signals.get());
+  signalfd_siginfo info = {};
+  while (read(signals.get(), &info, sizeof info) < 0) loop.wait_readable(signals.get());
+  if (info.ssi_signo == SIGTERM) signal(SIGTERM, SIG_IGN);
 }
 
 }  // namespace wick::cli

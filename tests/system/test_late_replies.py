@@ -57,11 +57,18 @@ class LateReplies(MountTest):
         look = "print(os.stat('file').st_size, end=' ')"
         self.assertEqual(self.look_after_a_pause(lambda: (self.a / "file").write_text("newer"), look), "5 ok")
 
+    def test_nor_the_bytes_of_a_file_that_a_rename_has_replaced(self):
+        new = self.a / "folder/new"
+        new.write_text("new")
+        look = "print(open('file').read(), end=' ')"
+        self.assertEqual(self.look_after_a_pause(lambda: new.rename(self.a / "file"), look), "new ok")
+
     def test_nor_a_name_that_has_been_removed(self):
         self.assertEqual(self.look_after_a_pause((self.a / "file").unlink, "os.stat('file')"), "ENOENT")
 
     def test_a_listing_that_stays_stuck_holds_no_change_back(self):
         finish = self.begin_listing()
+        os.close(os.open(self.b / "folder", os.O_PATH))
         self.cluster.run("mv", f"{self.name}/folder", f"{self.name}/moved", "--timeout", "8s")
         finish()
         self.assertFalse((self.b / "folder").exists())

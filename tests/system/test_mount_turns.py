@@ -68,6 +68,8 @@ class TurnsTest(MountTest):
             log.write(b"line")
             fcntl.flock(file, fcntl.LOCK_UN)
             self.assertEqual((self.b / "log").read_text(), "line")
+            log.write(b"s")
+            eventually(lambda: (self.b / "log").read_text() == "lines")
 
     def test_a_turn_shows_no_name_and_changes_no_time(self):
         mount, folder = self.new_mount("w0")

@@ -136,8 +136,10 @@ class Sealer {
   }
 
   Result<void> copy_page(const Branch& source, std::span<const Entry> page, const Capability& into) {
-    // The copy may be within the tree.
-    const auto wanted = [&](const Entry& entry) { return !entry.capability.same_object(copy_); };
+    // The copy may be within the tree, as may others.
+    const auto wanted = [&](const Entry& entry) {
+      return !is_scaffold(entry) && !entry.capability.same_object(copy_);
+    };
     std::vector<NameChange> batch;
     for (const Entry& entry : page) {
       if (wanted(entry)) batch.push_back(copy_of(entry));
@@ -215,6 +217,7 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
   Scaffold scaffold(client, parent, copy.names.back());
   StopWatcher watcher(client.session.loop(), wait_for_stop);
   const auto build = [&]() -> Result<Entry> {
+    WICK_TRY(scaffold.clear_ground());
     const Entry top = WICK_TRY(scaffold.make(source.mode));
     const auto fill = [&] {
       return Sealer(client, top.capability).fill_and_seal(Branch(source.capability, "."), parent, top);

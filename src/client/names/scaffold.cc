@@ -32,7 +32,7 @@ Scaffold::Scaffold(const Client& client, const Capability& parent, std::string f
 // it.
 Result<void> Scaffold::remove_copies_of_the_dead() {
   for (const Entry& entry : WICK_TRY(names_.list_page(place_.start, kPrefix))) {
-    if (!entry.home || !is_scaffold_name(entry.name)) continue;
+    if (!is_scaffold(entry)) continue;
     const Target copy = Target{place_.start}.child(entry.name);
     const auto is_dead = names_.reserve(sign_of_life_for(copy));
     if (!is_dead) continue;
@@ -44,9 +44,12 @@ Result<void> Scaffold::remove_copies_of_the_dead() {
   return {};
 }
 
+Result<void> Scaffold::clear_ground() {
+  const Result<void> swept = remove_copies_of_the_dead();
+  return swept || is_outage(swept.error()) ? swept : Result<void>();
+}
+
 Result<Entry> Scaffold::make(std::optional<uint32_t> mode) {
-  if (const Result<void> swept = remove_copies_of_the_dead(); !swept && is_outage(swept.error()))
-    return fail(swept.error());
   sign_of_life_ = WICK_TRY(names_.reserve(sign_of_life_for(place_)));
   const NameChange change{
       place_.names.back(), NameChange::MakeDirectory{.future_name = final_name_}, {.mode = mode}};

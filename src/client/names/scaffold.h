@@ -8,6 +8,8 @@
 namespace wick {
 
 bool is_scaffold_name(std::string_view name);
+// Such a copy is no part of the tree that it stands in, so whatever copies that tree leaves it out.
+inline bool is_scaffold(const Entry& entry) { return entry.home && is_scaffold_name(entry.name); }
 
 class Scaffold {
  public:
@@ -16,6 +18,9 @@ class Scaffold {
   // Where the tree is until it is finished. Its subdirectories must be made `with_parent`.
   const Target& place() const { return place_; }
 
+  // Removes the copies that dead builders have left in the parent. It asks after each copy there, and fails
+  // only in an outage.
+  Result<void> clear_ground();
   Result<Entry> make(std::optional<uint32_t> mode);
   // Gives the tree, which has been sealed, its name. `exists` if that has been taken meanwhile.
   Result<Entry> finish();

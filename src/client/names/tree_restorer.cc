@@ -89,8 +89,7 @@ class TreeRestorer {
   }
 
   bool is_wanted(const PastVersion& past) const {
-    return is_removal(past) && (is_recent(past) || may_be_recent(past)) &&
-           !(past.entry.home && is_scaffold_name(past.entry.name));
+    return is_removal(past) && (is_recent(past) || may_be_recent(past)) && !is_scaffold(past.entry);
   }
 
   void say(std::string_view path, std::string_view text) const {
