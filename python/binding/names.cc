@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "client/connect/name_guards.h"
+#include "client/jobs/present_folder.h"
 #include "client/names/own_times.h"
 #include "client/names/trees.h"
 
@@ -186,7 +187,7 @@ uint64_t restore_tree(PyConnection& connection, const py::object& target, std::o
   };
   const uint64_t restored =
       connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
-        return trees::restore(in_steps(client), WICK_TRY(Names(client).target(text)), time, {}, remark);
+        return trees::restore(in_steps(client), WICK_TRY(named_target(client, text)), time, {}, remark);
       });
   if (count > 1)
     first += "; " + std::to_string(count - 1) + " more names have something left in their history";

@@ -3,6 +3,7 @@
 
 #include "cli/entry_output.h"
 #include "cli/with_target.h"
+#include "client/jobs/present_folder.h"
 #include "client/names/trees.h"
 
 namespace wick::cli {
@@ -53,7 +54,8 @@ Result<void> restore_command(Command& command) {
       const Entry entry = WICK_TRY(names.restore(target, version));
       return command.json() ? print_json(entry_json(entry)) : print_line(entry_line(entry));
     }
-    const uint64_t restored = WICK_TRY(trees::restore(client, target, within, print_error, print_error));
+    const uint64_t restored = WICK_TRY(
+        trees::restore(client, WICK_TRY(named_target(client, text)), within, print_error, print_error));
     return command.json() ? print_json({{"restored", restored}})
                           : print_line(fmt::format("names restored: {}", restored));
   });

@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 
+from cluster import eventually
 from mounts import MountTest, shell
 
 # Each version begins with its size. Other threads keep Linux dropping the pages, by unlocking another range.

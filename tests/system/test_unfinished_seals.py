@@ -1,6 +1,7 @@
 """The copy that a seal builds gets in the way of no backup, and no import."""
 
 import io
+import signal
 import subprocess
 import tarfile
 
@@ -60,3 +61,15 @@ class UnfinishedSeals(ClusterTest):
             eventually(lambda: len(self.names("/pub")) > 1, what="a part of the copy")
             eventually(lambda: run.terminate() or run.poll() is not None, 120, "its end")
         self.assertEqual([name for name in self.names("/pub") if name != "v2"], ["v1"])
+
+    def test_a_seal_whose_copy_was_swept_does_not_blame_its_source(self):
+        self.cluster.run("mkdir", "-p", "/deep" + "/d" * 100)
+        self.cluster.run("fault", "net", "--delay", "20ms")
+        with self.cluster.start("seal", "/deep", "/pub/v2", stderr=subprocess.PIPE, text=True) as run:
+            eventually(lambda: self.names(f"/pub/{self.names('/pub')[0]}"), what="a part of the copy")
+            run.send_signal(signal.SIGSTOP)
+            try:
+                self.w.seal("/kit", "/pub/v3")
+            finally:
+                run.send_signal(signal.SIGCONT)
+            self.assertIn("the unfinished copy was removed meanwhile", run.communicate()[1])

@@ -8,6 +8,11 @@
 #include "protocol/outage.h"
 
 namespace wick {
+namespace {
+
+bool is_name(std::string_view part) { return !part.empty() && part != "." && part != ".."; }
+
+}  // namespace
 
 bool is_relative(std::string_view target) {
   return !target.starts_with('/') && !starts_with_capability(target);
@@ -37,21 +42,27 @@ Result<std::optional<KnownFolder>> present_folder(const Client& client, const Su
   return KnownFolder{*path, submitter.directory_inode};
 }
 
-Result<Target> Names::target(std::string_view text) const {
-  const Capability& root = client_.login.root;
-  if (!is_relative(text)) return checked_target(client_, root, text);
+Result<Target> named_target(const Client& client, std::string_view text) {
+  const Capability& root = client.login.root;
+  if (!is_relative(text)) return checked_target(client, root, text);
   WICK_TRY(Target::parse(root, text));
-  const std::optional<KnownFolder> here = WICK_TRY(present_folder(client_, Submitter::whereabouts(), root));
-  if (!here) return checked_target(client_, root, text);
+  const std::optional<KnownFolder> here = WICK_TRY(present_folder(client, Submitter::whereabouts(), root));
+  if (!here) return checked_target(client, root, text);
   bool has_name = false;
   for (const auto part : text | std::views::split('/')) {
     const std::string_view name(part);
     // The name before it may be a symlink, which other programs in this folder would follow.
     if (name == ".." && has_name)
       return fail(Code::invalid, "in a mount, `..` can only begin a relative target; give the whole path");
-    has_name |= !name.empty() && name != "." && name != "..";
+    has_name |= is_name(name);
   }
-  Target target = WICK_TRY(checked_target(client_, root, fmt::format("{}/{}", here->path, text)));
+  return checked_target(client, root, fmt::format("{}/{}", here->path, text));
+}
+
+Result<Target> Names::target(std::string_view text) const {
+  Target target = WICK_TRY(named_target(client_, text));
+  const bool has_name = std::ranges::any_of(text | std::views::split('/'),
+                                            [](const auto part) { return is_name(std::string_view(part)); });
   if (has_name || target.names.empty()) return target;
   // As in POSIX, dots lead to a directory, but are no name that can be removed or replaced.
   return Target{WICK_TRY(Names(client_).lookup(target)).capability};

@@ -14,4 +14,7 @@ bool is_relative(std::string_view target);
 Result<std::optional<KnownFolder>> present_folder(const Client& client, const Submitter& submitter,
                                                   const Capability& root);
 
+// As `Names::target`, but dots alone give the name of the directory that they lead to.
+Result<Target> named_target(const Client& client, std::string_view text);
+
 }  // namespace wick

@@ -88,6 +88,9 @@ Error Scaffold::abandon(Error error) {
   const Result<void> removed = remove();
   if (removed) std::ignore = sign_of_life_->release();
   const bool gone = removed || (stage_ == Stage::exists && removed.error().code == Code::not_found);
+  if (gone && !removed && error.code == Code::not_found)
+    return {Code::version_conflict,
+            "the unfinished copy was removed meanwhile, perhaps by another seal; do it again"};
   if (gone || stage_ == Stage::may_be_named) return error;
   return {Code::incomplete,
           fmt::format("{}; remove the unfinished copy {}", error.message, quoted_name(place_.names.back()))};

@@ -11,6 +11,7 @@
 #include "client/names/scaffold.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
+#include "protocol/outage.h"
 
 namespace wick {
 namespace {
@@ -34,6 +35,8 @@ class TreeRestorer {
     Target near = target;
     bool was_ever_removed = false;
     if (!target.names.empty()) {
+      if (const Result<void> told = tell_of_removals_above(target); !told && is_outage(told.error()))
+        return fail(told.error());
       near = {WICK_TRY(name_calls::resolve_parent(client_, target)), {target.names.back()}};
       Name top{near.start, near.names.back()};
       top.is_top = true;
@@ -96,6 +99,25 @@ class TreeRestorer {
     if (remark_) remark_(fmt::format("{}: {}", path, text));
   }
 
+  // If a directory on the way has been removed and made again, the tree that was meant may be in the old one.
+  Result<void> tell_of_removals_above(const Target& target) {
+    Capability parent = target.start;
+    for (const std::string& name : std::span(target.names).first(target.names.size() - 1)) {
+      WICK_TRY(each_version(client_, parent, name, [&](const PastVersion& past) -> Result<void> {
+        if (!past.entry.home || !is_wanted(past)) return {};
+        const Result<int64_t> alive = names_.directory_time(past.entry.capability);
+        if (!alive && is_outage(alive.error())) return fail(alive.error());
+        if (alive || alive.error().code != Code::not_found) return {};
+        say(name, fmt::format("this directory above the target has taken the name of a removed one, which "
+                              "its history keeps as v{}",
+                              past.entry.version));
+        return {};
+      }));
+      parent = WICK_TRY(names_.lookup({parent, {name}})).capability;
+    }
+    return {};
+  }
+
   Result<void> walk(const Branch& branch) {
     std::vector<PastVersion> removed;
     const auto end_name = [&]() -> Result<void> {
@@ -113,7 +135,16 @@ class TreeRestorer {
       return {};
     }));
     WICK_TRY(end_name());
-    return walk_.each_subdirectory(branch, progress_, [&](const Branch& child) { return walk(child); });
+    return walk_.each_page(branch.directory(), [&](std::span<const Entry> page) {
+      for (const Entry& entry : page) {
+        if (entry.kind == EntryKind::directory && !entry.home && !entry.sealed &&
+            entry.capability.allows(kWrite))
+          say(branch.path(entry.name),
+              "it is a link, and was not entered; to restore behind it, give its path");
+      }
+      return walk_.descend(branch, page, is_own_tree, progress_,
+                           [&](const Branch& child) { return walk(child); });
+    });
   }
 
   // The first of a file's names to come back gives the others its mode and time, so it must be the last that
