@@ -56,6 +56,7 @@ class Model {
         random_() % 2 == 0 || (place.thing() == nullptr && place.parent->removed[place.name].empty());
     left_ = {};
     revived_.clear();
+    if (!whole) note_removals_above(place);
     whole ? restore_below(things_.front(), "") : restore(*place.parent, place.name, place.name);
     if (!whole && place.thing() != nullptr) restore_below(*place.thing(), "");
 
@@ -140,6 +141,17 @@ class Model {
       }
       if (parent.names.at(name) != thing)
         (thing->is_directory() && !is_settled ? left_.directories : left_.remarks).insert(path);
+    }
+  }
+
+  void note_removals_above(const Place& place) {
+    Thing* parent = &things_.front();
+    for (size_t start = 0; parent != place.parent; start += 2) {
+      const std::string name = place.path.substr(start, 1);
+      if (std::ranges::any_of(parent->removed[name],
+                              [](const Thing* old) { return old->is_directory() && old->is_removed; }))
+        left_.remarks.insert(name);
+      parent = parent->names.at(name);
     }
   }
 

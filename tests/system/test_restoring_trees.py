@@ -24,7 +24,7 @@ class RestoringTrees(MountTest):
     def test_a_dot_counts_as_the_folders_name(self):
         done = self.restore_after("rm -r shot; mkdir shot", ".", "shot")
         self.assertEqual(done.returncode, 1)
-        self.assertIn("it has taken the name of a removed directory", done.stderr)
+        self.assertIn("shot has taken the name of a removed directory", done.stderr)
 
     def test_a_link_that_is_not_entered_is_named(self):
         for name in ("assets", "mine"):

@@ -9,7 +9,7 @@ from cluster import ClusterTest, eventually
 
 import wick
 
-LEFTOVER = ".sealing-0123456789abcdef"
+LEFTOVER = ".sealing-5ea1ed0123456789"
 
 
 class UnfinishedSeals(ClusterTest):
