@@ -1,6 +1,6 @@
-// Outages at the studio's peak, in the simulator: `bench_outages restart|failover|boot [NODES [SLOWNESS
-// [SEED]]]`. It prints what each quarter of a second costs. The servers' work takes SLOWNESS times as long as
-// on a fast core, so 250 nodes at 4 stand for 1,000. The clients' work takes no time.
+// Outages at the studio's peak, in the simulator: `bench_outages restart|failover|growth|boot [NODES
+// [SLOWNESS [SEED]]]`. It prints what each quarter of a second costs. The servers' work takes SLOWNESS times
+// as long as on a fast core, so 250 nodes at 4 stand for 1,000. The clients' work takes no time.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "client/connect/admin.h"
 #include "client/connect/channels.h"
 #include "support/server_costs.h"
 #include "support/sim_cluster.h"
@@ -92,6 +93,21 @@ class Studio {
     watch(2s);
   }
 
+  // Most servers pause, and groups are added while the backlog is still being served.
+  void growth() {
+    std::vector<std::string> most = cluster_.names(Role::server);
+    most.resize(8);
+    for (const std::string& name : most) cluster_.machine(name).pause();
+    watch(3s);
+    mended_at_ = cluster_.loop().now();
+    for (const std::string& name : most) cluster_.machine(name).resume();
+    Threads admin(cluster_.loop());
+    admin.spawn([&] { must(must(Admin::of(cluster_.client())).grow_to(kFoundedNameGroups + 2)); });
+    cluster_.start(cluster_.add(Role::processor));
+    watch(10s);
+    admin.join();
+  }
+
   void boot() {
     const std::vector<std::string> all = cluster_.names(Role::processor);
     mended_at_ = cluster_.loop().now();
@@ -169,11 +185,13 @@ class Studio {
 
 int main(int argc, char** argv) {
   using wick::test::Studio;
-  const std::map<std::string_view, void (Studio::*)()> scenarios{
-      {"restart", &Studio::restart}, {"failover", &Studio::failover}, {"boot", &Studio::boot}};
+  const std::map<std::string_view, void (Studio::*)()> scenarios{{"restart", &Studio::restart},
+                                                                 {"failover", &Studio::failover},
+                                                                 {"growth", &Studio::growth},
+                                                                 {"boot", &Studio::boot}};
   const auto scenario = scenarios.find(argc > 1 ? argv[1] : "");
   if (scenario == scenarios.end()) {
-    fmt::print(stderr, "usage: bench_outages restart|failover|boot [NODES [SLOWNESS [SEED]]]\n");
+    fmt::print(stderr, "usage: bench_outages restart|failover|growth|boot [NODES [SLOWNESS [SEED]]]\n");
     return 2;
   }
   spdlog::set_level(spdlog::level::warn);

@@ -10,8 +10,8 @@ kept taking tasks, which failed.
 **Fix.** A processor says when a leader is silent that another server still follows. It then counts as silent, so its services move and it gets no new tasks.
 
 **What stays.** Only a call shows the cut, so the tasks that meet it first may fail. A service outside the pool cannot be moved, and stays down. Detours for clients would mend both, but a server that passes
-a client's packets on hides the address by which fleets are admitted and ports are registered. They were not built.
+a client's packets on hides the address by which fleets are admitted and ports are registered. They were [built later](cut-link-hides-a-leader.md).
 
 **Cost.** If every processor loses one leader that the other servers still hear, no task starts.
 
-**Test.** `tests/run/cut_links_test.cc`. `UserServices.OneOutsideThePoolServesThoughItsLinkToOneServerIsCut` is expected to fail.
+**Test.** `tests/run/cut_links_test.cc`.

@@ -22,6 +22,7 @@ struct Counters {
   int64_t& packets_sent = loop.counter("kernel_packets_sent_total");
   int64_t& packets_received = loop.counter("kernel_packets_received_total");
   int64_t& packets_refused = loop.counter("kernel_packets_refused_total");
+  int64_t& packets_overdue = loop.counter("kernel_packets_overdue_total");
   int64_t& bytes_sent = loop.counter("kernel_bytes_sent_total");
   int64_t& bytes_received = loop.counter("kernel_bytes_received_total");
   int64_t& retransmissions = loop.counter("kernel_retransmissions_total");

@@ -10,6 +10,7 @@ namespace wick::kernel {
 namespace {
 
 constexpr Duration kCutAfter = 1s;
+constexpr Duration kLately = 1500ms;
 // How long a packet that came by a detour speaks for it. Servers talk several times within this.
 constexpr Duration kDetourMemory = 600ms;
 // How often another way is tried: the next peer if the detour does not work, and the link itself if it does.
@@ -54,6 +55,12 @@ bool Detours::Peer::is_unheard(Instant now) const {
 bool Detours::is_cut_off(Address peer) const {
   const auto found = std::ranges::find(peers_, peer, &Peer::address);
   return found != peers_.end() && found->is_cut_off(loop_.now());
+}
+
+bool Detours::was_lately_cut_off(Address peer) const {
+  const auto found = std::ranges::find(peers_, peer, &Peer::address);
+  return found != peers_.end() &&
+         (found->is_cut_off(loop_.now()) || loop_.now() < found->came_back + kLately);
 }
 
 void Detours::set_receiver(Receiver receiver) {
@@ -127,7 +134,8 @@ void Detours::send_round(Peer& peer, std::span<const uint8_t> datagram) {
   const Instant now = loop_.now();
   const bool proven = now < peer.proven_until;
   if (!proven && now >= peer.next_via) choose_via(peer, now);
-  const bool possible = peer.via != Address() && label_in(datagram) == kServersLabel;
+  const bool possible =
+      peer.via != Address() && !is_on_bypass(datagram[0]) && label_in(datagram) == kServersLabel;
   if (!possible || !proven || now >= peer.next_direct || is_sample(datagram)) {
     peer.next_direct = now + kTryGap;
     socket_->send(peer.address, datagram);
@@ -176,10 +184,12 @@ void Detours::count_detoured(Peer& peer, std::span<const uint8_t> datagram) {
 void Detours::receive(Address from, std::span<uint8_t> datagram) {
   Peer* near = find(from);
   if (near != nullptr) {
-    near->unanswered_since = kNever;
+    if (std::exchange(near->unanswered_since, kNever) <= loop_.now() - kCutAfter)
+      near->came_back = loop_.now();
     measure(*near, datagram);
   }
-  if (near == nullptr || datagram.size() < kHintSize || (datagram[0] & (kPassOn | kPassedOn)) == 0)
+  if (near == nullptr || datagram.size() < kHintSize || (datagram[0] & (kPassOn | kPassedOn)) == 0 ||
+      is_on_bypass(datagram[0]))
     return receiver_(from, datagram);
   const std::optional<Address> named = labelled(label_in(datagram));
   Peer* far = named ? find(*named) : nullptr;

@@ -23,6 +23,8 @@ class Detours final : public Socket {
 
   // Whether the link to the peer carries too little in one direction, or in both.
   bool is_cut_off(Address peer) const;
+  // Whether it is, or was a moment ago.
+  bool was_lately_cut_off(Address peer) const;
 
   Address address() const override { return socket_->address(); }
   void set_receiver(Receiver receiver) override;
@@ -38,6 +40,7 @@ class Detours final : public Socket {
   struct Peer {
     Address address;
     Instant unanswered_since = kNever;
+    Instant came_back = Instant::min();
     Instant asked_until = Instant::min();   // It has said that it does not hear this server.
     Instant proven_until = Instant::min();  // Its packets have come through `via`.
     Address via = {};

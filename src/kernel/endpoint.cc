@@ -16,6 +16,7 @@ Endpoint::Endpoint(Loop& loop, std::unique_ptr<Socket> socket, std::optional<Ver
 Instant Endpoint::arrival(Address from, Instant now) {
   const Duration waited = socket_->waited();
   if ((waited >= tuning_.least_lag || now < lag_ends_) && !favours(from)) {
+    if (waited >= tuning_.suspect_after) ++counters_.packets_overdue;
     lag_ = std::min(waited, tuning_.most_lag);
     lag_ends_ = waited >= tuning_.least_lag ? now + tuning_.lag_memory : now;
   }

@@ -7,10 +7,11 @@ namespace kernel {
 
 SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits,
                            std::optional<Label> label)
-    : endpoint_(loop, std::move(socket), limits.versions),
+    : endpoint_(loop, std::make_unique<Bypasses>(loop, std::move(socket)), limits.versions),
       clock_check_(loop, [this](const Port& witness) { route_to(witness).ping(); }),
       acceptor_(endpoint_, limits, [this](Instant now) { clock_check_.begin(now); }),
-      client_{endpoint_, clock_check_, limits.packets_per_key, label},
+      client_{endpoint_, dynamic_cast<Bypasses&>(endpoint_.socket()), clock_check_, limits.packets_per_key,
+              label},
       tidy_timer_(loop, [this] { tidy(); }),
       lookups_{nullptr, Threads(loop)} {
   endpoint_.socket().set_receiver([this](Address from, std::span<uint8_t> datagram) {
@@ -21,9 +22,7 @@ SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const Ker
 }
 
 SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Detours> socket, const KernelLimits& limits)
-    : SocketKernel(loop, std::move(socket), limits, kServersLabel) {
-  detours_ = &dynamic_cast<const Detours&>(endpoint_.socket());
-}
+    : SocketKernel(loop, std::move(socket), limits, kServersLabel) {}
 
 Result<Message> SocketKernel::trans(const Capability& capability, Operation operation, Message request,
                                     const CallOptions& options) {
@@ -46,6 +45,7 @@ std::unique_ptr<Listener> SocketKernel::listen(const PortKey& key) {
 void SocketKernel::set_resolver(Resolver* resolver) {
   lookups_.threads.cancel();
   lookups_.resolver = resolver;
+  client_.bypasses.set_servers(dynamic_cast<const ServerList*>(resolver));
   acceptor_.set_classifier(resolver != nullptr ? std::bind_front(&Resolver::class_of, resolver)
                                                : Classifier());
   for (auto& [port, route] : routes_) route.on_resolver_replaced();

@@ -48,7 +48,10 @@ class SocketKernel final : public Kernel {
     endpoint_.send_hint(address, PacketType::beckon, token);
   }
   void favour(std::vector<Address> peers) override { endpoint_.favour(std::move(peers)); }
-  bool is_cut_off(Address peer) const override { return detours_ != nullptr && detours_->is_cut_off(peer); }
+  bool is_cut_off(Address peer) const override {
+    const Detours* detours = client_.bypasses.detours();
+    return detours != nullptr && detours->is_cut_off(peer);
+  }
 
   void rely_on_clock(const Port& witness, Instant asked, Instant until) override;
   void settle_clock(const Request& request) override { clock_check_.settle(request.clock_level_since); }
@@ -61,7 +64,6 @@ class SocketKernel final : public Kernel {
   void tidy();
 
   Endpoint endpoint_;
-  const Detours* detours_ = nullptr;  // The socket, if it is one.
   ClockCheck clock_check_;
   Acceptor acceptor_;
   ClientState client_;

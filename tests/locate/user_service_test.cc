@@ -360,15 +360,15 @@ TEST_P(UserServices, AServerThatIsCutOffFromItsPeersHidesNoMove) {
 }
 
 TEST_P(UserServices, OneOutsideThePoolServesThoughItsLinkToOneServerIsCut) {
-  bool reached = false;
   run([&] {
     const Capability target = must(capability(1));
     cluster_.loop().sleep_for(10s);
-    cluster_.world().cut_link(a_, cluster_.machine(cluster_.leader(kLocateGroup)));
+    sim::Machine& leader = cluster_.machine(cluster_.leader(kLocateGroup));
+    if (GetParam() % 3 != 0) cluster_.world().cut_link(a_, leader);
+    if (GetParam() % 3 != 1) cluster_.world().cut_link(leader, a_);
     start("first", 1, a_);
-    reached = time_to_reach(target, "first") < 5s;
+    EXPECT_LT(time_to_reach(target, "first"), 5s);
   });
-  if (!reached) GTEST_SKIP() << "expected failure: a service needs its own link to the leader of `locate`";
 }
 
 }  // namespace

@@ -48,9 +48,7 @@ TEST(CutProcessors, AServiceIsBackWithinFiveSecondsWhicheverLinkIsCut) {
   }
 }
 
-// Gives how many of the first tasks after the cut failed.
-int64_t run_tasks_beside_a_cut_link() {
-  int64_t first_failures = 0;
+TEST(CutProcessors, NoTaskFailsForWantOfALeader) {
   Studio::test_seeds({.processors = 2}, [&](Studio& studio) {
     studio.sleep(10s);
     GroupId group = kRunGroup + 1;
@@ -67,22 +65,13 @@ int64_t run_tasks_beside_a_cut_link() {
       return std::ranges::count_if(jobs, [&](const Capability& job) { return studio.status_of(job) != 0; });
     };
     cut(studio, "p0", studio.cluster.leader(group), true);
-    // Only a call shows that the link is cut.
-    first_failures = failures_of_four();
+    EXPECT_EQ(failures_of_four(), 0);
     studio.sleep(30s);
     EXPECT_EQ(failures_of_four(), 0);
     studio.cluster.world().heal();
     EXPECT_TRUE(
         studio.cluster.eventually([&] { return studio.processors_in(proto::ProcessorStatus::UP) == 2; }, 5s));
   });
-  return first_failures;
-}
-
-TEST(CutProcessors, OneThatCannotReachALeaderIsGivenNoTasksUntilItCan) { run_tasks_beside_a_cut_link(); }
-
-TEST(CutProcessors, NorDoItsFirstTasksFail) {
-  if (run_tasks_beside_a_cut_link() > 0)
-    GTEST_SKIP() << "expected failure: only its tasks' calls show a processor that a link is cut";
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include "client/files/hash_tree.h"
 #include "client/locate/call_classes.h"
 #include "client/locate/locator.h"
+#include "client/locate/server_addresses.h"
+#include "kernel/server_list.h"
 #include "platform/crossing.h"
 
 namespace wick::files {
@@ -14,7 +16,7 @@ constexpr size_t kLeastWorthACourier = 1 << 20;
 constexpr Duration kCountersPeriod = 100ms;
 
 // The half of a courier that lives on its own loop. The node's locator finds ports for it.
-class FarKernel final : private Resolver {
+class FarKernel final : public Resolver, public kernel::ServerList {
  public:
   FarKernel(LoopSet& loops, Crossing& home, Session& session, std::unique_ptr<Kernel> kernel)
       : loops_(loops),
@@ -29,7 +31,9 @@ class FarKernel final : private Resolver {
   Kernel& kernel() { return *kernel_; }
 
   Result<Message> trans(const Capability& capability, Operation operation, Message request,
-                        const CallOptions& options, const std::optional<Capability>& pass) {
+                        const CallOptions& options, const std::optional<Capability>& pass,
+                        std::vector<Address> servers) {
+    servers_ = std::move(servers);
     const auto shown = passes_.emplace(options.to.value_or(capability.port), pass);
     const Finally ended([&] {
       passes_.erase(shown);
@@ -43,6 +47,7 @@ class FarKernel final : private Resolver {
     return home_.call(
         [&locator = locator_, port, stale, deadline] { return locator.resolve(port, stale, deadline); });
   }
+  std::span<const Address> servers() const override { return servers_; }
   const Capability* pass_for(const Port& port) const override {
     const auto found = passes_.find(port);
     return found != passes_.end() && found->second ? &*found->second : nullptr;
@@ -68,6 +73,7 @@ class FarKernel final : private Resolver {
   Locator& locator_;  // This and the next are for use on the node's loop.
   Loop& home_loop_;
   std::multimap<Port, std::optional<Capability>> passes_;  // For each call in progress.
+  std::vector<Address> servers_;
   std::unique_ptr<Kernel> kernel_;
   Timer counters_timer_;
 };
@@ -89,9 +95,10 @@ class Couriers::Courier final : public Kernel {
                         const CallOptions& options) override {
     const Capability* shown = session_.locator().pass_for(options.to.value_or(capability.port));
     const std::optional<Capability> pass = shown != nullptr ? std::optional(*shown) : std::nullopt;
+    std::vector<Address> servers = server_addresses(*session_.locator().known());
     ++loop().counter("file_courier_calls_total");
-    return out_.call([=, this, request = std::move(request)]() mutable {
-      return far_->trans(capability, operation, std::move(request), options, pass);
+    return out_.call([=, this, request = std::move(request), servers = std::move(servers)]() mutable {
+      return far_->trans(capability, operation, std::move(request), options, pass, std::move(servers));
     });
   }
   void hint(const Port& port, Address address) override {

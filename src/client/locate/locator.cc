@@ -11,6 +11,8 @@
 #include "client/locate/map_watch.h"
 #include "client/locate/presented_pass.h"
 #include "client/locate/seed_search.h"
+#include "client/locate/server_addresses.h"
+#include "kernel/server_list.h"
 #include "protocol/locate.wick.h"
 #include "protocol/outage.h"
 #include "protocol/points.h"
@@ -31,7 +33,7 @@ constexpr size_t kMostVacated = 64;
 constexpr Duration kShowGap = 1s;
 constexpr Duration kLongestShowGap = 1min;
 
-class MapLocator final : public Locator {
+class MapLocator final : public Locator, public kernel::ServerList {
  public:
   MapLocator(Kernel& kernel, ClusterAddress cluster)
       : kernel_(kernel),
@@ -57,6 +59,8 @@ class MapLocator final : public Locator {
   }
 
   MapPointer known() const override { return map_; }
+
+  std::span<const Address> servers() const override { return addresses_; }
 
   Result<MapPointer> refresh(Instant deadline) override {
     const Instant asked = loop_.now();
@@ -140,6 +144,7 @@ class MapLocator final : public Locator {
       presumed_.reset();
       take_group_ports(*merged);
     }
+    addresses_ = server_addresses(*merged);
     if (!changed) return;
     for (const proto::ServerRecord& server : merged->servers()) {
       const proto::ServerRecord* before = find_server(*old, server.id());
@@ -345,6 +350,7 @@ class MapLocator final : public Locator {
   PresentedPass pass_;
   int64_t& queries_;
   MapPointer map_ = std::make_shared<proto::ClusterMap>();
+  std::vector<Address> addresses_;
   std::optional<proto::ClusterMap> presumed_;  // Until there is a map.
   std::optional<uint64_t> era_;
   std::vector<Port> group_ports_;

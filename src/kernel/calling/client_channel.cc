@@ -7,9 +7,10 @@
 namespace wick::kernel {
 
 ClientChannel::ClientChannel(ClientState& state, std::unique_ptr<ClientHandshake> handshake, Address peer,
-                             Task on_change)
+                             std::optional<Address> via, Task on_change)
     : ChannelEnd(state.endpoint, handshake->channel(), peer, PacketType::to_server),
       state_(state),
+      via_(via),
       handshake_(std::move(handshake)),
       on_change_(std::move(on_change)),
       liveness_(tuning()),
@@ -21,6 +22,7 @@ ClientChannel::ClientChannel(ClientState& state, std::unique_ptr<ClientHandshake
         check_timer();
       }) {
   state_.channels[id()] = this;
+  if (via_) state_.bypasses.open(peer, id(), *via_);
   ++endpoint().counters().client_channels;
   poke_gently();
 }
@@ -31,6 +33,7 @@ ClientChannel::~ClientChannel() {
     flush();
   }
   state_.channels.erase(id());
+  if (via_) state_.bypasses.close(peer(), id());
   --endpoint().counters().client_channels;
 }
 
@@ -215,7 +218,7 @@ void ClientChannel::on_packet(const Timestamps& packet) {
 }
 
 void ClientChannel::note_round_trip(Duration took) {
-  state_.server_news.on_answer(peer(), opened_at_, took - endpoint().usual_round_trip, last_heard());
+  state_.server_news.on_answer(peer(), via_, opened_at_, took - endpoint().usual_round_trip, last_heard());
 }
 
 void ClientChannel::on_frame(const Frame& frame) {

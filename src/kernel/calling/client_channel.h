@@ -10,6 +10,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "kernel/bypasses.h"
 #include "kernel/calling/client_pacer.h"
 #include "kernel/calling/exchange.h"
 #include "kernel/calling/light_use.h"
@@ -26,6 +27,7 @@ namespace wick::kernel {
 // What the client ends of one kernel share.
 struct ClientState {
   Endpoint& endpoint;
+  Bypasses& bypasses;
   ClockCheck& clock_check;
   uint64_t packets_per_key;
   std::optional<Label> label;  // If set, all its channels have this label. Otherwise each has its port's.
@@ -40,9 +42,12 @@ struct ClientState {
 class ClientChannel final : public ChannelEnd {
  public:
   // `on_change` runs when the answers below may have changed. It must not destroy the channel.
-  ClientChannel(ClientState& state, std::unique_ptr<ClientHandshake> handshake, Address peer, Task on_change);
+  ClientChannel(ClientState& state, std::unique_ptr<ClientHandshake> handshake, Address peer,
+                std::optional<Address> via, Task on_change);
   ~ClientChannel() override;
 
+  // The server that it goes through, if it is on a bypass.
+  std::optional<Address> via() const { return via_; }
   bool open() const { return !handshake_ && !closed(); }
   bool suspect() const { return liveness_.suspect(); }
   // New calls need a new channel. Calls already on this one may yet get their replies.
@@ -154,6 +159,7 @@ class ClientChannel final : public ChannelEnd {
   void close();
 
   ClientState& state_;
+  std::optional<Address> via_;
   std::unique_ptr<ClientHandshake> handshake_;  // It is null once the welcome has arrived.
   Instant opened_at_ = kNever;
   Task on_change_;

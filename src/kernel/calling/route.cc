@@ -8,6 +8,14 @@ namespace wick::kernel {
 namespace {
 
 constexpr size_t kMostCandidates = 32;
+constexpr int kSuspicionsBeforeBypass = 3;
+// Trials slow down while none succeeds, since the server is then probably down.
+constexpr unsigned kQuickTrials = 5;
+constexpr Duration kLongestTrialGap = 1min;
+// While calls wait for a server that is up, a resolver that steers names it more often than this.
+constexpr Duration kNamedFor = 1s;
+// How often a route that uses a bypass tries the link itself.
+constexpr Duration kStraightTrialGap = 5s;
 
 }  // namespace
 
@@ -70,15 +78,66 @@ void Route::leave_line(RouteWaiter& call) {
   if (was_first && !line_.empty()) line_.front().signal.notify_one();
 }
 
-void Route::connect(Candidate& candidate, Instant now) {
-  if (!candidate.channel || candidate.channel->spent(now)) {
-    candidate.channel = std::make_shared<ClientChannel>(
-        state_,
-        std::make_unique<ClientHandshake>(state_.endpoint.take_ephemeral(), port_, reading_at(now),
-                                          state_.label.value_or(label_for(port_)),
-                                          state_.endpoint.versions()),
-        candidate.address, [this] { wake(); });
+std::shared_ptr<ClientChannel> Route::open_channel(Address address, std::optional<Address> via) {
+  const Label label = via ? kServersLabel : state_.label.value_or(label_for(port_));
+  auto handshake = std::make_unique<ClientHandshake>(state_.endpoint.take_ephemeral(), port_,
+                                                     reading_at(state_.endpoint.loop().now()), label,
+                                                     state_.endpoint.versions());
+  return std::make_shared<ClientChannel>(state_, std::move(handshake), address, via, [this] { wake(); });
+}
+
+void Route::end_trial(Candidate& candidate, Instant now) {
+  const std::shared_ptr<ClientChannel> trial = std::exchange(candidate.trial, nullptr);
+  const bool works = candidate.channel && candidate.channel->open() && !candidate.silent();
+  if (trial->spent(now) || (works && trial->via())) return;
+  candidate.channel = trial;
+  candidate.trials = 0;
+  candidate.next_trial = now + kStraightTrialGap;
+}
+
+// Whether the channel's silence may be its way's fault, and not the server's.
+bool Route::may_be_cut(const ClientChannel& channel, Instant now) const {
+  if (!channel.suspect()) return false;
+  // Another route has had an answer by another way.
+  if (state_.server_news.last_via(channel.peer()) != channel.via()) return true;
+  const Duration patience = kSuspicionsBeforeBypass * tuning().suspect_after;
+  if (channel.silence() < patience ||
+      state_.server_news.has_answered_straight(channel.peer(), now - patience))
+    return false;
+  return !steered() || now < last_hinted_ + kNamedFor;
+}
+
+void Route::try_another_way(Candidate& candidate, Instant now) {
+  const ClientChannel& channel = *candidate.channel;
+  if (!may_be_cut(channel, now)) {
+    if (!channel.open() || channel.suspect()) return;
+    candidate.trials = 0;
+    if (!channel.via() || now < candidate.next_trial) return;
+    candidate.next_trial = now + kStraightTrialGap;
+    candidate.trial = open_channel(candidate.address, std::nullopt);
+    return;
   }
+  if (candidate.trials > 0 && now < candidate.next_trial) return;
+
+  std::vector<std::optional<Address>> ways{std::nullopt};
+  std::ranges::copy(state_.bypasses.ways_to(candidate.address), std::back_inserter(ways));
+  std::erase(ways, channel.via());
+  if (ways.empty()) return;
+  // Clients that know no better begin with different servers.
+  const auto known = std::ranges::find(ways, state_.server_news.last_via(candidate.address));
+  const Address own = state_.endpoint.address();
+  const size_t first = known != ways.end() ? known - ways.begin() : size_t{own.ip} + own.udp_port;
+  candidate.trial = open_channel(candidate.address, ways[(first + candidate.trials++) % ways.size()]);
+  const unsigned slow_trials = std::max(candidate.trials, kQuickTrials) - kQuickTrials;
+  candidate.next_trial =
+      now + doubled(tuning().poke_lasts, slow_trials, steered() ? kNamedFor : kLongestTrialGap);
+}
+
+void Route::connect(Candidate& candidate, Instant now) {
+  if (candidate.trial && candidate.trial->open()) end_trial(candidate, now);
+  if (!candidate.channel || candidate.channel->spent(now))
+    candidate.channel = open_channel(candidate.address, std::nullopt);
+  try_another_way(candidate, now);
   if (searching_since_ == kNever) return;
   const Duration searched = now - searching_since_;
   if (searched > 2 * tuning().suspect_after)
@@ -334,6 +393,7 @@ bool Route::tidy(Instant now) {
   bool unused = calls_.empty() && !resolving_;
   for (Candidate& candidate : candidates_) {
     if (candidate.channel && candidate.channel->spent(now)) candidate.channel.reset();
+    if (now >= candidate.next_trial) candidate.trial.reset();
     unused = unused && !candidate.channel;
   }
   // Without a resolver, hints are all that there is, so they are kept.

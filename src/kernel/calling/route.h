@@ -4,6 +4,9 @@
 // follows hints to servers that are not themselves silent, slows down while nobody serves, and asks the
 // resolver only when the addresses that it has are of no use.
 //
+// A server that stays silent is also tried on a bypass, in case only the link is cut. A channel on a bypass
+// gives way to a straight one as soon as that opens.
+//
 // The resolver may *steer* a port instead. The route then tells it of each failure, and goes only where hints
 // say.
 #pragma once
@@ -97,6 +100,10 @@ class Route {
     Address address;
     std::shared_ptr<ClientChannel> channel = nullptr;
     std::optional<unsigned> refused_in_round = std::nullopt;
+    // A channel that goes another way, and replaces the first if it opens.
+    std::shared_ptr<ClientChannel> trial = nullptr;
+    unsigned trials = 0;
+    Instant next_trial = {};
 
     bool refused() const { return refused_in_round.has_value(); }
     bool silent() const { return channel && channel->suspect(); }
@@ -107,7 +114,11 @@ class Route {
   // The current server's channel, unless the search is paused or that server is silent.
   const std::shared_ptr<ClientChannel>* step(Instant now);
   void report_silence(Instant now);
+  std::shared_ptr<ClientChannel> open_channel(Address address, std::optional<Address> via);
   void connect(Candidate& candidate, Instant now);
+  void end_trial(Candidate& candidate, Instant now);
+  bool may_be_cut(const ClientChannel& channel, Instant now) const;
+  void try_another_way(Candidate& candidate, Instant now);
   void keep_ready(Address standby);
   bool follow(Address hint, Instant now);
   void move_to_next(Instant now);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "kernel/tuning.h"
 #include "wick/address.h"
@@ -16,8 +17,9 @@ class ServerNews {
   explicit ServerNews(const Tuning& tuning) : tuning_(tuning) {}
 
   // An answer has spent `delay` in queues, on a channel that opened at `opened`.
-  void on_answer(Address server, Instant opened, Duration delay, Instant now) {
+  void on_answer(Address server, std::optional<Address> via, Instant opened, Duration delay, Instant now) {
     Entry& entry = entry_of(server);
+    entry.via = via;
     entry.delay = delay;
     entry.answered_at = now;
     if (opened <= entry.forgotten_to) entry.forgotten_to = Instant::min();
@@ -34,6 +36,17 @@ class ServerNews {
     return entry.server == server && opened <= entry.forgotten_to;
   }
 
+  // The server through which the last answer came, if it took a bypass.
+  std::optional<Address> last_via(Address server) const {
+    const Entry& entry = entries_[bucket(server)];
+    return entry.server == server ? entry.via : std::nullopt;
+  }
+
+  bool has_answered_straight(Address server, Instant since) const {
+    const Entry& entry = entries_[bucket(server)];
+    return entry.server == server && !entry.via && entry.answered_at >= since;
+  }
+
   // How long an answer may take before asking again is of any use. It is 0 unless the last met a long queue.
   Duration patience_with(Address server, Instant now) const {
     const Entry& entry = entries_[bucket(server)];
@@ -45,6 +58,7 @@ class ServerNews {
  private:
   struct Entry {
     Address server;
+    std::optional<Address> via = std::nullopt;
     Duration delay{};
     Instant answered_at{};
     Instant forgotten_to = Instant::min();

@@ -39,6 +39,10 @@ inline constexpr uint8_t kPassOn = 0x80;    // The label names the peer that it 
 inline constexpr uint8_t kPassedOn = 0x40;  // The label names the peer that it is from.
 inline constexpr uint8_t kUnheard = 0x20;   // The sender gets nothing straight from the receiver.
 inline constexpr uint8_t kTypeBits = 0x1f;
+// The first two together mark a packet on a bypass. See kernel/bypasses.h.
+inline constexpr uint8_t kBypass = kPassOn | kPassedOn;
+inline constexpr uint8_t kSecondLeg = 0x20;
+constexpr bool is_on_bypass(uint8_t type) { return (type & kBypass) == kBypass; }
 
 inline constexpr size_t kPrefixSize = 1 + sizeof(ChannelId);
 inline constexpr size_t kHintSize = kPrefixSize + 1;
