@@ -1,5 +1,6 @@
 // Links to servers are cut. Every group keeps a majority, so calls must go on.
 
+#include "protocol/directory.wick.h"
 #include "support/sim_cluster.h"
 #include "wick/files.h"
 #include "wick/jobs.h"
@@ -212,29 +213,42 @@ TEST(CutOffLeader, DoesNotKeepASaveFromItsSuccessor) {
   });
 }
 
-TEST(CutOffLeader, NorDoesItFailASubmission) {
+void call_while_leaders_are_cut_off(GroupId group, const std::function<void(SimCluster&)>& call) {
   SimCluster cluster(1);
   cluster.run([&] {
     Loop& loop = cluster.loop();
-    const auto submit = [&] {
+    const auto timed = [&] {
       const Instant began = loop.now();
-      EXPECT_OK(Jobs(cluster.client()).submit({{"true"}}, {}));
+      call(cluster);
       EXPECT_LT((loop.now() - began) / 1ms, 2500);
     };
     for (int round = 0; round < 10; ++round) {
-      submit();
+      timed();
       loop.sleep_for(10s + round * 13ms);
-      sim::Machine& leader = cluster.machine(cluster.leader(kRunGroup));
+      sim::Machine& leader = cluster.machine(cluster.leader(group));
       for (const std::string& name : cluster.names(Role::server)) {
         if (&cluster.machine(name) == &leader) continue;
         cluster.world().cut_link(leader, cluster.machine(name));
         cluster.world().cut_link(cluster.machine(name), leader);
       }
-      Threads submissions(loop);
-      for (int count = 0; count < 30; ++count, loop.sleep_for(10ms)) submissions.spawn(submit);
-      submissions.join();
+      Threads calls(loop);
+      for (int count = 0; count < 30; ++count, loop.sleep_for(10ms)) calls.spawn(timed);
+      calls.join();
       cluster.world().heal();
     }
+  });
+}
+
+TEST(CutOffLeader, NorDoesItFailASubmission) {
+  call_while_leaders_are_cut_off(
+      kRunGroup, [](SimCluster& cluster) { EXPECT_OK(Jobs(cluster.client()).submit({{"true"}}, {})); });
+}
+
+TEST(CutOffLeader, NorACensus) {
+  call_while_leaders_are_cut_off(kFirstNameGroup + 2, [](SimCluster& cluster) {
+    const Via via{cluster.client().deadline(), cluster.keys().group_key(kFirstNameGroup + 2).port};
+    EXPECT_OK(
+        proto::DirectoryStub(cluster.client().session.kernel()).census(*cluster.login().admin_pass, {}, via));
   });
 }
 

@@ -3,8 +3,8 @@
 #include <list>
 #include <unordered_map>
 
-#include "client/leases/permits.h"
 #include "protocol/profile.wick.h"
+#include "servers/common/pass_check.h"
 
 namespace wick {
 namespace {
@@ -13,7 +13,6 @@ constexpr int64_t kMostBytesInAGroup = 16 << 20;
 constexpr size_t kLargestProfile = 2 << 20;
 constexpr size_t kKeySize = 32;
 constexpr int64_t kOverhead = 256;
-constexpr Duration kPassPatience = 1s;
 
 // A profile is worth storing if it is this large, or if its job has come again.
 constexpr size_t kLeastStoredAtOnce = 4 << 10;
@@ -33,7 +32,7 @@ std::string place_of(std::string_view key) {
 class GroupProfiles final : public proto::ProfilesService, private StateMachine {
  public:
   GroupProfiles(ServerContext& context, Group& group)
-      : ProfilesService(context.keys.mint()), session_(context.session), group_(group) {
+      : ProfilesService(context.keys.mint()), context_(context), group_(group) {
     group.add_machine(MachineId::profiles, *this, /*commands=*/nullptr);
     group.add_service(*this);
     group.while_leading([this] {
@@ -53,8 +52,7 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
   using Recency = std::list<Kept>;
 
   Result<void> verify(Call& call) override {
-    return session_.permits().check(call.capability, ObjectKind::pool_pass, 0,
-                                    session_.loop().now() + kPassPatience);
+    return check_pass(context_, call.capability, ObjectKind::pool_pass, 0);
   }
 
   Result<proto::Nothing> get(Call& call, const proto::ProfileKey& request) override {
@@ -126,7 +124,8 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
     bytes_in_all_groups_ += bytes;
   }
 
-  Session& session_;
+  ServerContext& context_;
+  Session& session_ = context_.session;
   Group& group_;
   Recency recency_;  // The most recently used comes first.
   std::unordered_map<std::string_view, Recency::iterator> by_key_;

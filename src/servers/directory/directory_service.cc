@@ -1,13 +1,13 @@
 #include "servers/directory/directory_service.h"
 
 #include "client/claims/claimant.h"
-#include "client/leases/permits.h"
 #include "protocol/claim_limits.h"
 #include "protocol/clock_forecast.h"
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/callers.h"
+#include "servers/common/pass_check.h"
 #include "servers/directory/afterwards.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/audit.h"
@@ -86,10 +86,8 @@ DirectoryService::DirectoryService(NameGroup& names, Coordinator& coordinator)
 Result<void> DirectoryService::verify(Call& call) {
   if (call.operation == kRaiseFencesCall) return names_.keys().require_server(call.capability);
   WICK_TRY(check_request_size(call.message.body, kRequestLimits));
-  if (call.operation == kCensusCall) {
-    return names_.context().session.permits().check(call.capability, ObjectKind::admin_pass, kRead,
-                                                    names_.loop().now() + kPeerTimeout);
-  }
+  if (call.operation == kCensusCall)
+    return check_pass(names_.context(), call.capability, ObjectKind::admin_pass, kRead);
   // These two begin by verifying the capability, in the same read that they need anyway.
   if (call.operation == kLookupCall || call.operation == kRevokeEntryCall) return {};
   call.generation = WICK_TRY(names_.read([&](View& view) -> Result<uint64_t> {
