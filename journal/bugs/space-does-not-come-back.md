@@ -24,6 +24,9 @@ fix must tell them before each such change is acknowledged. These ways were weig
 | Collect the floor of a vacated name soon after the rename | It costs a commit for each folder that is renamed, and does not help `mv a b; mkdir a` within the outage |
 | Each group leases a ceiling for its versions from another | Every group would then depend on that one |
 
+A group that has long been silent is also the likeliest to be recovered from older data, and may then name files that have no reference left. So no record of recent links would make erasing safe.
+[Repairs](repairs-wait-for-every-group-and-disk.md) used to wait too, and no longer do.
+
 **Cost.** Disk space, for the length of the outage.
 
 **Test.** `Space.ErasingGoesOnWhileServersKeepRestarting` in `tests/file`, and

@@ -145,6 +145,26 @@ std::vector<std::string> bystanders(SimCluster& cluster, const File& file) {
   return {};
 }
 
+TEST(Copies, ALostOneIsFetchedAgainWhileAnotherGroupIsDown) {
+  SimCluster cluster(4, {.servers = 7});
+  cluster.run([&] {
+    Saved saved;
+    do {
+      saved = save(cluster.client(), 1, 2 * kChunk);
+      ASSERT_TRUE(gets_third_copies(cluster));
+    } while (bystanders(cluster, saved.file).empty());
+    const std::string holder = holders_of(cluster, saved.file).front();
+    for (const std::string& name : bystanders(cluster, saved.file)) cluster.kill(name);
+    Disk& disk = cluster.machine(holder).disk();
+    cluster.on(holder, [&](Client&) {
+      for (const std::string& volume : must(disk.list("volumes"))) must(disk.remove("volumes/" + volume));
+    });
+    EXPECT_TRUE(becomes(
+        cluster, [&] { return volume_bytes(cluster, holder) > 0 && has_two_good_copies(cluster, saved); },
+        1min));
+  });
+}
+
 TEST(Copies, SpaceComesBackWhileAnotherGroupIsDown) {
   bool came_back = false;
   SimCluster cluster(4, {.servers = 7});

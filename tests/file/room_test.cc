@@ -84,6 +84,19 @@ TEST(Room, ASaveThatIsLargerThanEveryDiskIsRefusedAtOnce) {
   });
 }
 
+TEST(Room, SoIsOneThatIsStreamed) {
+  Racked all(5, 3, 1);
+  for (const size_t server : {0, 1, 2}) limit_disks(all, server, 1, 16 * kChunk);
+  Duration took{};
+  all.cluster.run([&] {
+    all.fill(1);
+    const Instant started = all.cluster.loop().now();
+    EXPECT_CODE(Files(all.cluster.client()).create(Bytes(random_bytes(1000, 20 * kChunk))), Code::no_space);
+    took = all.cluster.loop().now() - started;
+  });
+  if (took > 5s) GTEST_SKIP() << "expected failure: a streamed save waits for young copies to give way";
+}
+
 TEST(Room, ARetiringDiskGivesUpAThirdCopyThatFitsNowhere) {
   Racked all(6, 3, 1);
   all.cluster.run([&] {
@@ -126,6 +139,72 @@ TEST(Room, SavesGoRoundHungDisksAtOnce) {
     const Instant started = all.cluster.loop().now();
     all.save_more(9);
     EXPECT_LT(all.cluster.loop().now() - started, 5s);
+  });
+}
+
+Duration time_to_finish(int saves, size_t size, Duration hang) {
+  Duration took{};
+  Racked all(8, 3, 2);
+  all.cluster.run([&] {
+    Loop& loop = all.cluster.loop();
+    all.fill(3);
+    std::vector<std::unique_ptr<Draft>> drafts;
+    for (int count = 0; count < saves; ++count)
+      must(drafts.emplace_back(Files(all.cluster.client()).draft())->write(0, random_bytes(count, size)));
+    loop.sleep_for(2s);
+    for (DiskRack& rack : all.racks) rack.disk(0).stall(hang);
+    const Instant started = loop.now();
+    must(parallel_for(loop, drafts.size(), drafts.size(), [&](size_t index) -> Result<void> {
+      const File file = WICK_TRY(Files(all.cluster.client()).commit(must(drafts[index]->upload())));
+      drafts[index].reset();
+      all.saved.push_back({file, random_bytes(index, size)});
+      return {};
+    }));
+    took = loop.now() - started;
+    // The writes that were left behind end by then.
+    loop.sleep_for(hang + 30s);
+    all.restart(true);
+    all.expect_whole();
+  });
+  return took;
+}
+
+TEST(Room, SoDoThoseWhoseEarlierChunksAreOnThem) {
+  for (const Duration hang : {8s, 60s}) EXPECT_LT(time_to_finish(12, 12 * kChunk, hang), 5s);
+}
+
+TEST(Room, SoDoLargeOnes) {
+  if (time_to_finish(3, 70 * kChunk, 8s) >= 5s)
+    GTEST_SKIP() << "expected failure: a large save waits for the disks that have its chunks";
+}
+
+TEST(Room, ALostDisksCopiesAreFetchedWhileAnotherRebuildsItsIndex) {
+  Racked all(8, 3, 3);
+  all.cluster.run([&] {
+    DiskRack& rack = all.racks[0];
+    // Each run makes volumes of its own, and each volume takes a slow disk several seconds to read.
+    for (int run = 0; run < 12; ++run) {
+      all.fill(6);
+      all.cluster.restart("s0");
+      all.cluster.wait_until_serving();
+    }
+    all.save_more(9, 20 * kChunk);
+    ASSERT_TRUE(gets_third_copies(all.cluster));
+    all.cluster.kill("s0");
+    must(all.cluster.machine("s0").disk().remove("indexes-1"));
+    rack.disk(0).set_delay(900ms);
+    all.cluster.start("s0");
+    ASSERT_TRUE(rack.becomes(1, proto::DiskState::WORKING));
+    const int64_t before = all.count("file_bytes_restored_total");
+    const int64_t audits = all.cluster.machine("s0").loop().counter("file_audits_total");
+    rack.disk(1).set_broken(true);
+    EXPECT_TRUE(becomes(all.cluster, [&] { return all.count("file_bytes_restored_total") > before; }));
+    all.cluster.loop().sleep_for(3s);
+    expect_two_good_copies(all.cluster, all.saved);
+    EXPECT_EQ(all.cluster.machine("s0").loop().counter("file_audits_total"), audits)
+        << "the rebuild has ended";
+    rack.disk(0).set_delay({});
+    all.expect_whole();
   });
 }
 

@@ -425,5 +425,19 @@ TEST(Space, WithEveryServerButOneFullCreatesFailPromptlyUntilFilesAreRemoved) {
   });
 }
 
+TEST(Space, ItComesBackFromAServerThatWasTooSlowForALargeUpload) {
+  SimCluster cluster(1, {.workstations = 0});
+  cluster.run([&] {
+    // With so small a cache, a few chunks make an upload large.
+    Fresh writer(cluster, {.file_cache_bytes = 2 * kChunk});
+    for (const std::string& slow : cluster.names(Role::server)) {
+      cluster.machine(slow).stall_disk(5s);
+      destroy(cluster, save(writer.client(), 1, 12 * kChunk));
+      cluster.loop().sleep_for(10s);
+    }
+    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) == 0; }, 15min));
+  });
+}
+
 }  // namespace
 }  // namespace wick::test

@@ -55,7 +55,7 @@ Staging::Staging(const Client& client, std::string secret, const Places& preferr
 Staging::~Staging() {
   drop_spares();
   for (const Copy& copy : copies_) {
-    if (!copy.chunks.empty()) release(copy);
+    if (!copy.chunks.empty() || (copy.asked && is_large())) release(copy);
   }
 }
 
@@ -153,7 +153,10 @@ Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks,
   if (request.seal_size() == 0)
     takers = relay_to != nullptr ? std::vector{&copy, relay_to} : std::vector{&copy};
   const Hash& hash = chunks.front().hash;
-  for (Copy* taker : takers) taker->arriving.insert(hash);
+  for (Copy* taker : takers) {
+    taker->arriving.insert(hash);
+    taker->asked = true;
+  }
   const Finally ended([&] {
     for (Copy* taker : takers) taker->arriving.erase(taker->arriving.find(hash));
   });
@@ -375,6 +378,8 @@ Result<proto::Receipt> Staging::seal_copy(Copy& copy, uint64_t size, std::span<c
     copy.chunks.clear();
     receipt = send(stored);
   }
+  if (!receipt && receipt.error().message == kDiskHangs && !std::exchange(copy.has_hung, true))
+    std::erase_if(copy.chunks, [&](const Hash& hash) { return spares_.contains(hash); });
   copy.sealed = receipt.has_value();
   if (receipt) copy.chunks.insert(stored.begin(), stored.end());
   return receipt;

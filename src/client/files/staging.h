@@ -34,6 +34,9 @@ inline constexpr uint64_t kChunksBeforeALongStream = 128;
 inline constexpr std::string_view kMakingRoom =
     "the disks are full, and third copies are giving way; try again soon";
 
+// A server says this with `unavailable`. What is sent again goes to another disk.
+inline constexpr std::string_view kDiskHangs = "one of a server's disks does not answer";
+
 // A writer keeps the chunks of a smaller upload, while it has room, so that it can send them again.
 inline constexpr size_t kChunksInALargeUpload = 64;
 
@@ -84,6 +87,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
     size_t lane = 0;  // It decides which courier carries this copy.
     std::unordered_set<Hash, FirstWord> chunks = {};
     std::unordered_multiset<Hash, FirstWord> arriving = {};  // The chunks in calls that have not ended.
+    bool asked = false;     // It may have chunks from calls that were given up.
+    bool has_hung = false;  // It has said `kDiskHangs` of a seal.
     bool refused = false;
     bool sealed = false;  // It has given a receipt.
     proto::ServerRecord::State state = proto::ServerRecord::ACTIVE;

@@ -15,11 +15,15 @@ constexpr Duration kCallTime = 5s;
 constexpr Duration kAdmissionCheckEvery = 20ms;
 constexpr Duration kRest = 10s;
 constexpr Duration kRestAfterTrouble = 1s;
+// This outlasts a rest, and an ordinary start or election.
+constexpr Duration kPatience = 15s;
 // Once the first survey is over, the audit sleeps this many times as long as it works.
 constexpr int kIdleFactor = 20;
 constexpr Duration kLongestPause = 200ms;
 constexpr size_t kLocalPage = 4096;
 constexpr size_t kMaxListed = 1 << 22;
+constexpr int kRowsPerTurn = 64;
+constexpr Duration kPauseBetweenRows = 5ms;
 constexpr size_t kRehouseWidth = 16;
 
 }  // namespace
@@ -38,12 +42,15 @@ Audit::Audit(ServerContext& context, Holdings& holdings, Restorer& restorer, Rep
 Via Audit::via(GroupId group) const { return context_.to_group(group, loop_.now() + kCallTime); }
 
 void Audit::run() {
-  while (true) {
+  for (Instant patient_until = loop_.now() + kPatience;;) {
     Result<Findings> findings = survey();
     rounds_ended_ = rounds_begun_;
     changed_.notify_all();
     const bool is_calm = findings && findings->homeless.empty();
-    if (findings) act_on(std::move(*findings));
+    if (findings || loop_.now() >= patient_until) {
+      findings ? act_on(std::move(*findings)) : fetch_meanwhile();
+      patient_until = loop_.now() + kPatience;
+    }
     const Instant end = loop_.now() + (is_calm && missing_ == 0 ? kRest : kRestAfterTrouble);
     // A disk that is added or comes back cuts the rest short too.
     do {
@@ -80,6 +87,42 @@ void Audit::act_on(Findings findings) {
         if (!single && single.error().code == Code::corrupt) repairer_.report(findings.doubled[index]);
         return {};
       });
+}
+
+Result<void> Audit::list_lacking(GroupId group, std::vector<uint64_t>& files) {
+  proto::CopiesRequest request;
+  request.set_server(context_.self);
+  do {
+    const proto::CopiesPage page = WICK_TRY(page_of(group, request));
+    for (int row = 0; row < std::min(page.blobs_size(), page.files_size()); ++row) {
+      const BlobId blob = WICK_TRY(fixed_field<BlobId>(page.blobs(row)));
+      if (!WICK_TRY(holdings_.is_sealed_on_open_shelf(blob))) files.push_back(page.files(row));
+      if (row % kRowsPerTurn == 0) loop_.sleep_for(kPauseBetweenRows);
+    }
+    request.set_from(page.next());
+  } while (!request.from().empty() && files.size() < kMaxListed);
+  return {};
+}
+
+// A survey needs every group and every shelf, but fetching is safe without them. What a shelf turns out to
+// have had all along is found twice by the next survey.
+void Audit::fetch_meanwhile() {
+  const bool is_settled = shelves_.is_settled();
+  if (is_settled ? has_checked() && missing_ == 0 : !shelves_.has_absentees()) return;
+  const uint64_t changes = shelves_.changes();
+  std::vector<uint64_t> files;
+  const size_t groups = open_groups(*context_.session.locator().known()) - kFirstNameGroup;
+  std::ignore = parallel_for(loop_, groups, groups, [&](size_t index) -> Result<void> {
+    std::ignore = list_lacking(kFirstNameGroup + index, files);
+    return {};
+  });
+  uint64_t missing = files.size();
+  // Copies that may prove needless must not make third ones give way.
+  const uint64_t spared = shelves_.largest_capacity() / (is_settled ? 10 : 4);
+  const uint64_t room = shelves_.most_room(Need::ordinary);
+  Refill(
+      context_, shelves_, restorer_, [&] { return shelves_.changes() == changes; }, missing)
+      .fetch_what_fits(files, room - std::min(room, spared));
 }
 
 void Audit::hurry() {

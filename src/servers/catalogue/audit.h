@@ -41,6 +41,8 @@ class Audit {
 
   void run();
   void act_on(Findings findings);
+  void fetch_meanwhile();
+  Result<void> list_lacking(GroupId group, std::vector<uint64_t>& files);
   bool is_hurried() const { return rounds_ended_ < rounds_wanted_; }
   bool is_steady() const;
   uint64_t inherited_time() const;

@@ -76,7 +76,8 @@ Result<bool> GivingWay::round() {
   audit_.await_round();
   while (WICK_TRY(is_pressed()) && WICK_TRY(compactor_.compact()) > 0) {
   }
-  if (!WICK_TRY(is_pressed())) return true;
+  // What the audit cannot erase now would be given up again in every round.
+  if (!WICK_TRY(is_pressed()) || !audit_.has_checked()) return true;
   bool some_are_fresh = false;
   for (const Demand& demand : WICK_TRY(demands())) {
     uint64_t bytes = demand.bytes;

@@ -44,6 +44,14 @@ std::optional<uint64_t> Refill::fetch_all(std::vector<uint64_t> files) {
   return owed_;
 }
 
+void Refill::fetch_what_fits(std::span<const uint64_t> files, uint64_t room) {
+  fetch_chosen(files, [&](const proto::FileRecord& record, const Content& /*content*/) {
+    if (room_for_blob(record.size()) >= room) return false;
+    room -= room_for_blob(record.size());
+    return true;
+  });
+}
+
 // Returns the others.
 std::vector<uint64_t> Refill::fetch_chosen(std::span<const uint64_t> files, const Choice& choose) {
   std::vector<uint64_t> others;

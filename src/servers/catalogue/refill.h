@@ -19,6 +19,8 @@ class Refill {
 
   // Returns the size of those that it has failed to fetch and may yet, if it knows that.
   std::optional<uint64_t> fetch_all(std::vector<uint64_t> files);
+  // The same, but it gives nothing away, and fetches at most `room` bytes.
+  void fetch_what_fits(std::span<const uint64_t> files, uint64_t room);
   // Has the files' groups move this server's copies elsewhere, as far as there is room. With `may_drop`,
   // those of the rest go too that are one of three.
   void give_away(std::span<const uint64_t> files, bool may_drop);

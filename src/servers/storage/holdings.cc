@@ -20,6 +20,8 @@ constexpr size_t kMaxUploads = 1 << 20;
 constexpr size_t kTidyPage = 256;
 constexpr size_t kRowsPerTurn = 1024;
 
+std::unexpected<Error> disk_hangs() { return fail(Code::unavailable, std::string(kDiskHangs)); }
+
 uint64_t room_for(std::span<const Chunk> chunks) {
   uint64_t bytes = 0;
   for (const Chunk& chunk : chunks) bytes += kRecordHeaderSize + chunk.bytes.size();
@@ -121,6 +123,11 @@ Result<bool> Holdings::is_sealed(const BlobId& blob) {
   return seal.has_value();
 }
 
+Result<bool> Holdings::is_sealed_on_open_shelf(const BlobId& blob) {
+  return std::ranges::any_of(WICK_TRY(gatherer_.parts_of(blob)),
+                             [](const Part& part) { return part.seal.has_value(); });
+}
+
 Result<bool> Holdings::has_part_of(const BlobId& blob) { return !WICK_TRY(gatherer_.parts_of(blob)).empty(); }
 
 bool Holdings::is_tended(const BlobId& blob) const {
@@ -170,18 +177,24 @@ Result<bool> Holdings::is_large(const BlobId& blob) {
 
 Result<void> Holdings::release(const BlobId& blob) {
   const Locked locked = lock(blob);
+  const bool may_get_root = awaits_root(blob);
   const Parts parts = WICK_TRY(gatherer_.parts_of(blob));
   writers_.erase(blob);
   awaited_until_.erase(blob);
   for (const Part& part : parts) {
     WICK_TRY(part.access.index().set_large_upload(blob, false));
     if (!part.seal) {
-      WICK_TRY(erase_chunks(*part.shelf, blob, {}, std::nullopt));
+      if (!may_get_root) WICK_TRY(erase_chunks(*part.shelf, blob, {}, std::nullopt));
     } else if (!part.seal->released) {
       WICK_TRY(part.access.index().set_released(*part.seal));
     }
   }
   return {};
+}
+
+bool Holdings::awaits_root(const BlobId& blob) const {
+  const auto found = coming_roots_.lower_bound({blob, 0});
+  return found != coming_roots_.end() && found->first == blob;
 }
 
 bool Holdings::writer_has_gone(const Seal& seal) const {
@@ -269,14 +282,16 @@ Result<void> Holdings::append_unless_hung(const ShelfPointer& shelf, std::vector
     explicit Write(Loop& loop) : ended(loop) {}
   };
   const auto write = std::make_shared<Write>(loop_);
+  const auto root = records.back().is_root() ? coming_roots_.emplace(records.back().blob, shelf->number)
+                                             : coming_roots_.end();
   writes_.spawn([=, this, records = std::move(records)]() mutable {
     write->result = append(*shelf, std::move(records), lane, need);
+    if (root != coming_roots_.end()) coming_roots_.erase(root);
     write->ended.notify_all();
   });
   while (
       !write->ended.wait_for([&] { return write->result.has_value(); }, loop_.now() + kLookForAHangEvery)) {
-    if (shelf->is_suspect() && shelves_.choose(kChunkSize, need))
-      return fail(Code::unavailable, "one of a server's disks does not answer");
+    if (shelf->is_suspect() && shelves_.choose(kChunkSize, need)) return disk_hangs();
   }
   return *write->result;
 }
@@ -329,13 +344,26 @@ Result<void> Holdings::check_tree(Shelf& shelf, const BlobSummary& blob, const B
   });
 }
 
+// Takes out the parts that must not be waited for, and says whether there were any.
+bool Holdings::leave_hung_parts(const BlobId& blob, Parts& parts, bool may_go_round, Need need) {
+  const auto hangs = [&](const Part& part) {
+    return coming_roots_.contains({blob, part.shelf->number}) ||
+           (may_go_round && !part.seal && part.shelf->is_suspect() && shelves_.choose(kChunkSize, need));
+  };
+  return std::erase_if(parts, hangs) > 0;
+}
+
 Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks,
                                       Need need, Lane lane) {
   const Locked locked = lock(blob);
   // If the shelf goes meanwhile, the receipt must not be one of the next run.
   const uint64_t run = run_;
   const BlobSummary summary{blob, size, chunks.back().hash};
+  const bool may_get_root = awaits_root(blob);
   Parts parts = WICK_TRY(gatherer_.parts_of(blob));
+  // Only the writer of a small upload can send it all again.
+  const bool may_go_round = lane != Lane::background && size <= kChunksInALargeUpload * kChunkSize;
+  const bool has_hung_parts = leave_hung_parts(blob, parts, may_go_round, need);
   uint64_t earlier_stamp = 0;
   for (const Part& part : parts) {
     if (!part.seal) continue;
@@ -345,6 +373,7 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   }
   const ShelfPointer home = WICK_TRY(gatherer_.gather(blob, parts, room_for(chunks), need));
   const Result<void> whole = check_tree(*home, summary, chunks.back().bytes, chunks.first(chunks.size() - 1));
+  if (!whole && has_hung_parts) return disk_hangs();
   if (!whole) return shelves_.is_settled() ? fail(whole.error()) : still_reading();
   if (lane == Lane::background) WICK_TRY(home->shared_chunks.flush_replacements());
 
@@ -358,9 +387,10 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   note_stamp(stamp);
   // On a further disk, the root joins its chunks.
   if (home->disk && lane == Lane::quick && size > kChunkSize) lane = Lane::bulk;
-  // A root must not be written late, once the chunks that are here have gone elsewhere.
-  WICK_TRY(parts.empty() ? append_unless_hung(home, std::move(records), lane, need)
-                         : append(*home, std::move(records), lane, need));
+  // The audit may erase a blob that is sealed already, so its root must not be written late.
+  WICK_TRY(parts.empty() || (may_go_round && earlier_stamp == 0)
+               ? append_unless_hung(home, std::move(records), lane, need)
+               : append(*home, std::move(records), lane, need));
   if (home->latecomers && !parts.empty() && size > kChunkSize) home->latecomers->push_back(summary);
   if (const auto writer = writers_.find(blob); writer != writers_.end()) {
     writer->second.sealed = true;
@@ -369,7 +399,7 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   // A blob that came all at once has no spare chunks, and looking for some would cost a seek.
   if (parts.empty() && chunks.size() > 1) WICK_TRY(WICK_TRY(home->store.access()).index().set_checked(blob));
   // After a failure the audit finds the blob twice, and has it sealed again.
-  std::ignore = erase_gathered(blob, parts, *home);
+  if (!may_get_root) std::ignore = erase_gathered(blob, parts, *home);
   return signer_.receipt(summary, self_, run, stamp);
 }
 
@@ -403,6 +433,7 @@ Result<void> Holdings::rehouse(const BlobId& blob) {
     return {};
   }
   const Locked locked = lock(blob);
+  if (awaits_root(blob)) return fail(Code::busy);
   Parts parts = WICK_TRY(gatherer_.parts_of(blob));
   if (std::ranges::any_of(parts, [](const Part& part) { return part.seal.has_value(); }))
     return fail(Code::busy);
@@ -440,6 +471,20 @@ Result<void> Holdings::confirm(const BlobId& blob, const Hash& hash) {
   return search(blob, [&](Shelf& shelf) {
     return unless_recovering(shelf, [&] { return shelf.confirm(blob, hash); });
   });
+}
+
+Result<bool> Holdings::has_sound(const BlobId& blob, const Hash& hash) {
+  Result<void> sound = lacking();
+  if (shelves_.is_settled()) {
+    sound = confirm(blob, hash);
+  } else {
+    for (const ShelfPointer& shelf : WICK_TRY(shelves_.open())) {
+      sound = unless_recovering(*shelf, [&] { return shelf->confirm(blob, hash); });
+      if (sound || sound.error().code != Code::corrupt) break;
+    }
+  }
+  if (!sound && sound.error().code != Code::corrupt) return fail(sound.error());
+  return sound.has_value();
 }
 
 Result<std::vector<Chunk>> Holdings::read_run(const BlobId& blob, std::span<const Hash> hashes) {
@@ -513,6 +558,7 @@ Result<void> Holdings::tidy_one(Shelf& shelf, const BlobId& blob) {
   const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   if (!shelf.shared_chunks.recovered()) return fail(Code::unavailable, "the index has been opened again");
   const Locked locked = lock(blob);
+  if (awaits_root(blob)) return {};
   Hashes needed;
   if (const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob))) {
     const Bytes root = WICK_TRY(shelf.read_verified(blob, seal->blob.root, DiskPriority::read));

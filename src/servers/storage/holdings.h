@@ -44,6 +44,7 @@ class Holdings {
   Result<proto::Receipt> seal_again(const BlobId& blob, Lane lane = Lane::quick);
 
   Result<bool> is_sealed(const BlobId& blob);
+  Result<bool> is_sealed_on_open_shelf(const BlobId& blob);
   // `corrupt` if there is none.
   Result<Seal> seal_of(const BlobId& blob);
   // Whether an open shelf has any of the blob.
@@ -61,6 +62,8 @@ class Holdings {
                               DiskPriority priority = DiskPriority::read);
   // As `Shelf::confirm`.
   Result<void> confirm(const BlobId& blob, const Hash& hash);
+  // Whether it is confirmed by a shelf that is open now.
+  Result<bool> has_sound(const BlobId& blob, const Hash& hash);
   // As `Shelf::read_run`.
   Result<std::vector<Chunk>> read_run(const BlobId& blob, std::span<const Hash> hashes);
 
@@ -74,6 +77,7 @@ class Holdings {
   Result<void> note_large(const BlobId& blob);
   Result<bool> is_large(const BlobId& blob);
   Result<void> release(const BlobId& blob);
+  bool has_writer(const BlobId& blob) const { return writers_.contains(blob); }
   // Whether a writer has lately said on which servers it relies, and so sees to the upload's copies itself.
   bool is_tended(const BlobId& blob) const;
   // Since its writer was last heard from.
@@ -123,6 +127,7 @@ class Holdings {
 
   uint64_t new_run() { return loop_.random_below(UINT64_MAX) + 1; }
   Locked lock(const BlobId& blob);
+  bool awaits_root(const BlobId& blob) const;
   bool writer_has_gone(const Seal& seal) const;
   Trail& trail_of(const BlobId& blob) { return trails_[FirstWord()(blob) % trails_.size()]; }
   template <typename Look>
@@ -131,6 +136,7 @@ class Holdings {
   Result<void> append(Shelf& shelf, std::vector<Record> records, Lane lane, Need need);
   Result<void> append_unless_hung(const ShelfPointer& shelf, std::vector<Record> records, Lane lane,
                                   Need need);
+  bool leave_hung_parts(const BlobId& blob, Parts& parts, bool may_go_round, Need need);
   Result<void> erase_gathered(const BlobId& blob, Parts& parts, Shelf& home);
   void sweep_writers(const std::function<void(const Writer&)>& visit);
   Result<void> check_tree(Shelf& shelf, const BlobSummary& blob, const Bytes& root,
@@ -155,6 +161,8 @@ class Holdings {
   std::map<BlobId, Writer> writers_;
   std::map<BlobId, Instant> awaited_until_;  // Large uploads whose writers are silent.
   std::unordered_set<BlobId, FirstWord> locked_;
+  // Roots that are being written, perhaps with no caller left. Their chunks must stay on those shelves.
+  std::multiset<std::pair<BlobId, uint64_t>> coming_roots_;
   Signal unlocked_;
   uint64_t puts_ = 0;
   Signal chunks_put_{loop_};

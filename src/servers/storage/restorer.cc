@@ -117,11 +117,7 @@ class Restorer::Restoration {
     return chunks;
   }
 
-  Result<bool> is_sound_here(const Hash& hash) {
-    const Result<void> sound = holdings_.confirm(blob_.id, hash);
-    if (!sound && sound.error().code != Code::corrupt) return fail(sound.error());
-    return sound.has_value();
-  }
+  Result<bool> is_sound_here(const Hash& hash) { return holdings_.has_sound(blob_.id, hash); }
 
   // Nothing unless it is here and sound.
   Result<std::optional<Bytes>> read_here(const Hash& hash) {

@@ -135,7 +135,9 @@ Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& 
     WICK_TRY(for_writer(
         holdings_.put(blob, chunks, Need::ordinary, request.in_long_stream() ? Lane::stream : Lane::bulk)));
   }
-  if (request.is_large()) WICK_TRY(for_writer(holdings_.note_large(blob)));
+  // The writer may have released the upload while a slow disk took these chunks.
+  const bool is_wanted = request.seal_size() > 0 || holdings_.has_writer(blob);
+  if (request.is_large() && is_wanted) WICK_TRY(for_writer(holdings_.note_large(blob)));
   relaying.join();
   return reply;
 }
