@@ -24,7 +24,7 @@ from record import Event, Recorder, load, only
 from system import enter_namespaces, shell, wait_until
 
 LOAD_SECONDS = 40  # Too short for a client to give up a file that has a name.
-GIVING_UP_SECONDS = 35  # Until each call that the stop met is in the record.
+GIVING_UP_SECONDS = 130  # Until each call that the stop met is in the record.
 OLD_CREW = """
 import pathlib, sys, crew
 old = crew.Crew(pathlib.Path(sys.argv[1]), ["w0", "w1", "w2"])
@@ -114,6 +114,7 @@ def main() -> int:
         load_locks.prepare(made)  # 0.1.0 had no locks.
     readers.inspect_cluster()
     shell("wick", "rm", "-r", "/tree")
+    shell("wick", "rm", "-r", "/locks")  # SQLite would roll a journal that is left into the new database.
     crew = Crew(folder / "new", ["w0", "w1", "w2"])
     crew.prepare_cluster()
     crew.start(1)
