@@ -1,11 +1,14 @@
 """`wick cluster rekey` ends all that a thief has of a cluster, and keeps its data."""
 
+import fcntl
 import os
 import shutil
+import subprocess
 from unittest import mock
 
 from cluster import Cluster, ClusterTest, eventually
 from deployment import MachinesTest
+from mounts import Mount
 
 import wick
 
@@ -71,6 +74,17 @@ class OnOneMachine(ClusterTest):
         cluster.run("up", "--servers", 4, "--processors", 2)
         cluster.run("server", "retire", "s0")
         check(self, cluster)
+
+    def test_an_old_mount_keeps_no_lock(self) -> None:
+        cluster = self.new_cluster().up(processors=0)
+        cluster.run("put", "-", "/lock", input=b"x")
+        old = Mount(cluster, "w0")
+        self.addCleanup(old.close)
+        fcntl.flock(self.enterContext(open(old.path / "lock")), fcntl.LOCK_EX)
+        cluster.run("cluster", "rekey", "--yes")
+        new = Mount(cluster, "w0")
+        self.addCleanup(new.close)
+        subprocess.run(["flock", "-w", "30", new.path / "lock", "true"], check=True)
 
     def test_an_earlier_file_brings_no_secret_back(self) -> None:
         cluster = self.new_cluster().up()

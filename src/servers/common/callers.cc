@@ -67,7 +67,7 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
         call.reuse = Request::Reuse::no;
       Result<Message> reply = proceed(call);
       WICK_TRY(require_not_removed(context_, account));
-      if (has_been_replaced(context_, pass))
+      if (removed_.doubts(sequence_of(pass.object)) && is_refused(context_, pass))
         return fail(Code::bad_capability, "the login is not valid: it has been replaced");
       return reply;
     }
@@ -149,8 +149,7 @@ Result<uint64_t> admit_caller(const ServerContext& context, const Call& call) {
   return admit_pass(context, call.pass ? *call.pass : call.capability);
 }
 
-bool has_been_replaced(const ServerContext& context, const Capability& pass) {
-  if (!context.session.permits().removed.doubts(sequence_of(pass.object))) return false;
+bool is_refused(const ServerContext& context, const Capability& pass) {
   const Result<uint64_t> admitted = admit_pass(context, pass);
   return !admitted && admitted.error().code == Code::bad_capability;
 }

@@ -14,8 +14,8 @@ namespace wick {
 // still exists. It blocks only for a pass that is forged, or whose account is doubted.
 Result<uint64_t> admit_caller(const ServerContext& context, const Call& call);
 Result<void> require_not_removed(const ServerContext& context, uint64_t account);
-// Whether a pass that was once admitted is now known to have been revoked or replaced. It blocks likewise.
-bool has_been_replaced(const ServerContext& context, const Capability& pass);
+// Whether a pass that was once admitted has been revoked, replaced or ended by a rekey. It blocks likewise.
+bool is_refused(const ServerContext& context, const Capability& pass);
 
 // Has every group but `locate`, whose calls all take a pass as their capability, admit its callers.
 std::unique_ptr<Hosted> host_removals(ServerContext& context);

@@ -35,7 +35,7 @@ bool is_for_new_files(const stored::Claim& claim) {
 
 bool has_lost_its_login(const ServerContext& context, const stored::Claim& claim) {
   const Result<Capability> pass = Capability::from_wire(claim.pass());
-  return !require_not_removed(context, claim.account()) || (pass && has_been_replaced(context, *pass));
+  return !require_not_removed(context, claim.account()) || (pass && is_refused(context, *pass));
 }
 
 }  // namespace
