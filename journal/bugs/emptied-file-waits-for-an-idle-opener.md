@@ -12,4 +12,4 @@ Emptying leaves nothing of others' unsaved writes, so those do not hold it back.
 
 **Cost.** A commit at that release, and a look in `/proc` if the process has opened the file twice.
 
-**Test.** `test_so_does_emptying_it_by_an_open` and the next in `tests/system/open_files.py`, on a workstation and in a job.
+**Test.** `test_so_does_emptying_it_by_an_open` in `tests/system/open_files.py`, on a workstation and in a job.

@@ -143,7 +143,24 @@ class OpenFilesCases(MountTest):
                 self.do("|os.pwrite(f.fileno(), b'later', 0); f.close()")
                 self.check(f="later")
 
-    def test_even_by_the_program_that_has_opened_it_for_a_child(self):
+    def test_so_does_any_change_that_has_been_closed(self):
+        for change in ("printf news > f", "printf news | dd of=f conv=notrunc status=none"):
+            shell("printf good > f", self.b)
+            self.do("|idle = open('f', 'r+b')", f"sh({change!r})")
+            self.check(f="news")
+            self.do(KILL)
+            self.check(f="news")
+            self.new_driver()
+
+    def test_but_it_waits_for_another_programs_part_of_the_same_edit(self):
+        shell("printf good > f", self.b)
+        self.do("|f = open('f', 'r+b', 0); f.write(b'ne')",
+                "os.pwrite(f := os.open('f', os.O_RDWR), b's', 3); os.close(f)")
+        self.check(f="good")
+        self.do("|f.write(b'w'); f.close()")
+        self.check(f="news")
+
+    def test_a_file_is_emptied_even_by_the_program_that_has_opened_it_for_a_child(self):
         shell("printf good > f", self.b)
         self.do("f = open('f', 'r+b'); child = subprocess.Popen('cat', stdin=-1, stdout=f); f.close()",
                 "open('f', 'w').close()")
@@ -292,6 +309,18 @@ class OpenFilesCases(MountTest):
         shell("printf theirs > t; mv t f", self.b)
         self.do("|f.close()", "sh('printf later >> f')", "|child.communicate()")
         self.check(f="new later")
+
+    def test_a_closed_file_outlives_a_worker_that_was_forked_while_it_was_open(self):
+        for name in ("tmp", "f"):
+            shell("printf old > f", self.b)
+            self.do(f"|f = open('{name}', 'w'); r, w = os.pipe()",
+                    "|worker = os.fork() or (os.close(w), os.read(r, 1), os._exit(0))",
+                    "|f.write('new'); f.close()")
+            if name == "tmp":
+                self.do("|os.rename('tmp', 'f')")
+                self.check(f="new")
+            self.do("|os.kill(worker, 9); os.wait()")
+            self.check(f="new")
 
     def test_a_rename_before_the_close_leaves_the_good_version_until_then(self):
         for left, before, rename in (("stale", "pass", "|os.system('mv tmp f; true')"),

@@ -169,8 +169,9 @@ class BehindTest(MountTest):
                 os.close(file)
                 set_name(b"closed")
             else:
-                os.close(file)
+                os.close(os.dup(file))
                 os.rename("{first_name}", "d/f")
+                os.close(file)
                 os.write(1, b"closed\\n")
             time.sleep(100)'""")
         self.assertEqual(job.stdout.readline(), b"closed\n")

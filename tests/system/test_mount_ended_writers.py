@@ -1,6 +1,11 @@
 """Which deaths leave a file unfinished, when its writer has a lock or is another program's helper."""
 
+import signal
+from pathlib import Path
+
+from cluster import eventually
 from mounts import MountTest, shell
+from test_mount_locks import Holder
 
 POOL = """python3 -c '
 import multiprocessing, os, time
@@ -35,6 +40,25 @@ frame = open("frame", "wb", 0); frame.write(b"half")
             self.check(program.format(f"os.kill(os.getpid(), {number})"), "old")
         self.check(program.format("frame.close(); os.kill(os.getpid(), 9)"), "half")
         self.check(program.format("os._exit(0)"), "half")
+
+    def test_a_holder_that_is_killed_in_a_slow_lock_call_keeps_no_lock(self):
+        (self.a / "db").write_text("rows")
+        slow, folder = self.new_mount("w1")
+        reader, victim, later = (Holder(self, each) for each in (folder, self.a, self.a))
+        for each in reader, victim:
+            self.assertEqual(each("f = open('db', 'r+'); fcntl.lockf(f, fcntl.LOCK_SH)"), "ok")
+        self.assertEqual(reader("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
+        slow.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(slow.process.send_signal, signal.SIGCONT)
+        take = "fcntl.lockf(f, fcntl.LOCK_EX | fcntl.LOCK_NB)"
+        victim.begin(take)
+        place = Path(f"/proc/{victim.process.pid}/wchan")
+        eventually(lambda: "request_wait" in place.read_text() or not victim.is_waiting())
+        victim.process.kill()
+        victim.process.wait()
+        slow.process.send_signal(signal.SIGCONT)
+        for each in later, reader:
+            eventually(lambda: each(f"f = open('db', 'r+'); {take}; f.close()") == "ok")
 
     def test_a_program_may_end_its_own_forks_although_they_have_written(self):
         self.check(POOL.format('print("result")') + " > frame", "tick\nresult\n")

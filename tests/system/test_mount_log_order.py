@@ -6,18 +6,25 @@ import itertools
 import os
 import subprocess
 import sys
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import eventually
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
+from test_mount_mapped_logs import LINUX
 
 # It reads the whole log again and again, and fails if that has a zero.
-READER = """import os
-log = os.open("log", os.O_RDONLY)
+READER = """import os, socket
+{}
 print(flush=True)
 while not (text := os.pread(log, 4096, 0)).endswith(b"."):
     assert text and 0 not in text, text"""
+OPENS = 'log = os.open("log", os.O_RDONLY)'
+IS_SENT_IT = f"""here, there = socket.socketpair()
+if not os.fork():
+    {OPENS}; here.close(); socket.send_fds(there, [b"."], [log]); there.recv(1); os._exit(0)
+[log] = socket.recv_fds(here, 1, 1)[1]"""
 
 
 class LogOrderTest(MountTest):
@@ -28,8 +35,22 @@ class LogOrderTest(MountTest):
 
     def test_readers_that_race_with_the_growth_of_a_log_are_given_no_zeros(self):
         (self.b / "log").write_text("first")
-        readers = [self.enterContext(subprocess.Popen([sys.executable, "-c", READER], cwd=self.a,
-                                                      stdout=subprocess.PIPE)) for _ in range(3)]
+        self.race_with_growth(self.a, OPENS)
+
+    def test_nor_are_those_that_were_sent_their_descriptors(self):
+        (self.b / "log").write_text("first")
+        self.race_with_growth(self.a, IS_SENT_IT)
+
+    @unittest.skipUnless(os.geteuid() == 0 and LINUX >= [6, 6], "it needs root, and Linux 6.6")
+    def test_nor_those_outside_the_mounts_pid_namespace(self):
+        shell("printf first >> log", self.b)
+        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+        self.race_with_growth(folder, OPENS)
+
+    def race_with_growth(self, folder, start):
+        words = [sys.executable, "-c", READER.format(start)]
+        readers = [self.enterContext(subprocess.Popen(words, cwd=folder, stdout=subprocess.PIPE))
+                   for _ in range(3)]
         for reader in readers:
             self.addCleanup(reader.kill)
             reader.stdout.readline()
@@ -39,7 +60,7 @@ class LogOrderTest(MountTest):
                 with open(self.b / "log", "a") as log:
                     log.write("x")
 
-        own = self.open("a+b")
+        own = self.enterContext(open(folder / "log", "a+b", buffering=0))
         with ThreadPoolExecutor() as pool:
             other = pool.submit(append_elsewhere)
             while not other.done():

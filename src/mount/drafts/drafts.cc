@@ -46,6 +46,11 @@ void drop_if_saved(Inode& inode) {
     inode.writing = nullptr;
 }
 
+void forget_changers(Writing& writing) {
+  writing.writers.forget_changes();
+  writing.changing_handles.clear();
+}
+
 }  // namespace
 
 Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
@@ -182,10 +187,11 @@ Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
 void Drafts::create(Inode& inode) {
   inode.writing->draft = Files(client_).draft();
   inode.writing->has_saved_bytes = false;
+  inode.writing->changing_handles = {0};
   inode.writing->become(DraftState::changed);
 }
 
-Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
+Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread, uint64_t handle) {
   Writing& writing = *inode.writing;
   if (writing.is(DraftState::failed)) return fail(writing.failure());
   if (inode.entry.links > 1)
@@ -196,9 +202,9 @@ Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
   }
   writing.upload.reset();
   writing.close_covered = false;
-  writing.resized_by = 0;
   writing.failed_close.reset();
-  if (writing.is(DraftState::saved)) writing.writers.forget_changes();
+  if (writing.is(DraftState::saved)) forget_changers(writing);
+  writing.changing_handles.insert(handle);
   writing.writers.changed_by(thread);
   if (!writing.spoiled()) writing.become(DraftState::changed);
   return writing.draft.get();
@@ -247,7 +253,9 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   const auto turn = take_turn(loop_, inode);
   note_returned_opens(inode, write.handle, request.thread());
   const bool appends = is_append(inode, request, write);
-  Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
+  // Linux sends a mapping's pages through any handle.
+  const bool ends_with_handle = write.kind != WriteKind::mapped && !writing->writers.is_log();
+  Draft* draft = WICK_TRY(begin_change(inode, request.thread(), ends_with_handle ? write.handle : 0));
   const uint64_t offset = appends ? inode.entry.size : write.offset;
   const bool adds_to_log = offset == draft->size() && (appends || writing->writers.is_log());
   if (!appends) writing->changed_in_place(write.handle, adds_to_log);
@@ -302,14 +310,9 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   writing.writers.resized_by(thread, size);
   note_returned_opens(inode, handle, thread);
   // Emptying leaves nothing of another program's unsaved changes.
-  const bool stands_alone =
-      writing.is(DraftState::saved) ||
-      (size == 0 && (writing.resized_by == handle || !writing.writers.may_have_changed(thread)));
-  Draft* draft = WICK_TRY(begin_change(inode, thread));
-  if (stands_alone) {
-    writing.resized_by = handle;
-    writing.resizer = processes_.process_of(thread);
-  }
+  if (size == 0 && writing.unpublished() && !writing.writers.may_have_changed(thread))
+    forget_changers(writing);
+  Draft* draft = WICK_TRY(begin_change(inode, thread, handle));
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.extended_to = size > draft->size() ? size : 0;
@@ -332,7 +335,7 @@ Result<void> Drafts::tie_to_database(const Inode& log, pid_t thread) {
     if (!is_unchanged() || !is_declared(*database)) continue;
     const auto turn = take_turn(loop_, *database);
     if (!is_unchanged()) continue;
-    WICK_TRY(begin_change(*database, thread));
+    WICK_TRY(begin_change(*database, thread, 0));
     database->writing->edits.reset();
     database->writing->changed_in_place(0);
   }
@@ -383,7 +386,7 @@ void Drafts::recalled(const std::weak_ptr<Inode>& file) {
   if (!kept) return;
   sequels_.hurry();
   released_.wait_for(
-      [&] { return !kept->writing || !(kept->writing->closing || kept->writing->naming_resize); });
+      [&] { return !kept->writing || !(kept->writing->closing || kept->writing->naming_early); });
   if (kept->writing) kept->writing->passed_over = true;
 }
 
@@ -520,7 +523,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
   if (writing->spoiled()) return fail(writing->failure());
   if (!inode.unpublished() || !inode.parent) return {};
   if (thread != 0 && writing->appender == thread) writing->appender.reset();
-  const Close close = writing->writers.closed_by(thread, inode.entry.size == 0);
+  const Close close = writing->writers.closed_by(thread, inode.entry.size == 0, writing->close_covered);
   const bool is_log = writing->writers.is_log();
   const bool interrupted = writing->writers.interrupted() && !is_log;
   if (close != Close::writer_killed && !interrupted) {
@@ -530,7 +533,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     WICK_TRY(wait_for_append(inode, client_.deadline()));
     if (behind_ != nullptr && !writing->pending_version && !writing->renamed_over &&
         behind_->covers_close(inode) && !writing->appender &&
-        (writing->resized_by == 0 || writing->handles == 1)) {
+        (writing->changing_handles.contains(0) || writing->handles == 1)) {
       writing->close_covered = true;
       publisher_.stamp(inode, publisher_.wall_time());
       return {};
@@ -626,33 +629,37 @@ void Drafts::uncover_closes(const Capability& directory, std::string_view name) 
   });
 }
 
-// Whether the resizer has opened the file twice, or a child of it has opened it since, and has it still.
-// Blocks.
-bool Drafts::may_resizer_go_on(const Inode& inode, uint64_t handle) const {
-  const pid_t resizer = inode.writing->resizer;
+// Whether a process that has changed the file has opened it twice, or a child of one has opened it since, and
+// has it still. Blocks.
+bool Drafts::may_changer_go_on(const Inode& inode, uint64_t handle) const {
   if (inode.writing->writers.is_log()) return false;
   // Processes outside the mount's pid namespace cannot be told apart, and `O_TRUNC` usually begins a rewrite.
-  if (resizer == 0) return (handle & kTruncatingHandle) != 0;
+  if (opener_in(handle) == 0) return (handle & kTruncatingHandle) != 0;
+  std::set<pid_t> changers = inode.writing->writers.changers();
+  changers.insert(processes_.process_of(opener_in(handle)));
+  const auto is_changer = [&](pid_t process) { return changers.contains(process); };
   std::set<pid_t> openers;
   for (const uint64_t other : inode.write_handles) {
     const pid_t opener = processes_.process_of(opener_in(other));
-    if (opener == resizer || (other > handle && processes_.is_or_descends_from(
-                                                    opener, [&](pid_t each) { return each == resizer; })))
+    if (other > handle ? processes_.is_or_descends_from(opener, is_changer) : is_changer(opener))
       openers.insert(opener);
   }
   return !openers.empty() && processes_.any_writes_to(std::move(openers), inode.number);
 }
 
-void Drafts::publish_resize(Inode& inode, uint64_t handle) {
+void Drafts::publish_if_last_changer(Inode& inode, uint64_t handle) {
   const std::shared_ptr<Writing> writing = inode.writing;
-  const auto is_due = [&] { return writing->resized_by == handle && writing->is(DraftState::pending); };
-  if (!writing || writing->handles < 2 || !is_due()) return;
-  writing->naming_resize = true;
-  const bool is_over = !may_resizer_go_on(inode, handle);
+  const auto is_due = [&] {
+    return writing->changing_handles.empty() && writing->is(DraftState::pending) &&
+           !writing->writers.awaits_hidden_end();
+  };
+  if (!writing || writing->changing_handles.erase(handle) == 0 || writing->handles < 2 || !is_due()) return;
+  writing->naming_early = true;
+  const bool is_over = !may_changer_go_on(inode, handle);
   const auto turn = take_turn(loop_, inode);
   if (const Result<void> named = is_over && is_due() ? finish(inode, true) : Result<void>(); !named)
     failures_.lose_change(named.error());
-  writing->naming_resize = false;
+  writing->naming_early = false;
   released_.notify_all();
 }
 

@@ -83,9 +83,9 @@ class Drafts {
   Result<void> sync_under_lock(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
-  // Call it before each release. `truncate` and `: >` open a file for one change, which must not wait for
-  // programs that merely have the file open too.
-  void publish_resize(Inode& inode, uint64_t handle);
+  // Call it before each release. A finished change must not wait for programs that merely have the file open
+  // too.
+  void publish_if_last_changer(Inode& inode, uint64_t handle);
 
   // The inode's turn, at a moment when no append is half done. For a save. Blocks.
   Result<Semaphore::Held> take_turn_to_save(Inode& inode);
@@ -146,7 +146,7 @@ class Drafts {
   Result<void> check_servers_after_wait(const Inode& inode, Instant began);
   Result<void> wait_for_append(Inode& inode, Instant deadline);
   bool is_append(const Inode& inode, const Request& request, const Write& write) const;
-  Result<Draft*> begin_change(Inode& inode, pid_t thread);
+  Result<Draft*> begin_change(Inode& inode, pid_t thread, uint64_t handle);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;
   bool is_declared(const Inode& inode) const;
@@ -156,7 +156,7 @@ class Drafts {
   Result<void> save_at_close(Inode& inode, pid_t thread);
   bool has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer);
   bool is_kept_open(const Inode& inode, pid_t closer) const;
-  bool may_resizer_go_on(const Inode& inode, uint64_t handle) const;
+  bool may_changer_go_on(const Inode& inode, uint64_t handle) const;
   void cover_unmapping(Inode& inode);
   Result<void> save_as_pending(Inode& inode, bool is_still_open);
   Result<void> save_closed(Inode& inode, bool is_still_open = false);

@@ -132,7 +132,7 @@ std::set<pid_t> Writers::changers() const {
   return all;
 }
 
-Writers::Close Writers::closed_by(pid_t thread, bool empty) {
+Writers::Close Writers::closed_by(pid_t thread, bool empty, bool was_closed) {
   if (last_ == Event::mapped) last_ = Event::other;
   end_unseen_ |= thread == 0;
   if (thread == 0) return Close::by_writer;
@@ -146,7 +146,9 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty) {
   if (is_writer) end_unseen_ = closer.end_is_hidden && !is_watched;
   if (closer.death && closer.death->signal != SIGPIPE && !is_log_ && !outlives_deaths_) {
     if (is_writer) return ends_as_helper(closer) ? Close::not_last : Close::writer_killed;
-    if (heirs_death_counts(*closer.death, empty)) {
+    // A pool's workers keep whatever was open when they were forked.
+    const bool has_it_by_chance = was_closed && !empty && !sized_ && processes_.is_fork(closer.process);
+    if (!has_it_by_chance && heirs_death_counts(*closer.death, empty)) {
       last_ = Event::heir_killed;
       excused_by_ = 0;
     }

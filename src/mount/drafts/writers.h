@@ -38,7 +38,8 @@ class Writers {
   // For when all changes so far have been saved.
   void forget_changes();
   // Blocks only if a process that inherited the file is dying, or if the closer may keep a mapping.
-  Close closed_by(pid_t thread, bool empty);
+  // It `was_closed` if nothing has been written since a writer's close.
+  Close closed_by(pid_t thread, bool empty, bool was_closed);
   // Finds out, once, whether a file that nobody has written is its opener's standard error. Blocks.
   void ask_opener();
   // Finds out which writer keeps a mapping whose changed pages have all been sent. Blocks.
@@ -61,6 +62,8 @@ class Writers {
   bool died_unannounced() const { return last_end_ == End::killed && !outlives_deaths_; }
   // Whether the last writer may have been killed without the mount's seeing it.
   bool is_end_unseen() const { return end_unseen_ && !is_log_; }
+  // Whether only `released` will tell how a writer has ended.
+  bool awaits_hidden_end() const { return !hidden_.empty(); }
   bool any_has_ended() const;
   // Whether the process is a writer that is dying, so that its close will judge the file.
   bool is_being_killed(pid_t process) const;

@@ -146,9 +146,10 @@ class Writing {
   bool close_covered = false;
   bool may_be_closed = false;      // No descriptor has been seen since one was last closed.
   uint64_t looks_for_keepers = 0;  // Only the latest of them counts.
-  uint64_t resized_by = 0;         // The handle whose truncation is its one unsaved change.
-  pid_t resizer = 0;               // The process that made it.
-  bool naming_resize = false;
+  // The open handles that have made its unsaved changes, and 0 for changes that only its last release ends.
+  std::set<uint64_t> changing_handles;
+  bool naming_early = false;  // The last of those is being released.
+  bool catching_up = false;   // A change waits for the save of the draft that its inode follows.
   // The error of a log's close, if it has been neither written nor saved since.
   std::optional<Error> failed_close;
   bool close_expected = false;        // A claim for its close was asked for when it was opened.

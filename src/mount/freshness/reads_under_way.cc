@@ -10,12 +10,14 @@
 namespace wick::mount {
 namespace {
 
+constexpr size_t kMostAskers = 64;
 constexpr Duration kFirstPause = 100us;
 constexpr Duration kLongestPause = 10ms;
 // Linux reports it in steps of 10 ms, for the program's time and its own.
 constexpr Duration kEnoughRunTime = 30ms;
 
-bool may_have_open(const ProcFolder& proc, pid_t thread, uint64_t inode_number) {
+bool is_runnable_reader(const ProcFolder& proc, pid_t thread, uint64_t inode_number) {
+  if (!proc.read(thread, "status").contains("\nState:\tR")) return false;
   return !proc.may_inspect(thread) ||
          std::ranges::any_of(proc.list(fmt::format("{}/fdinfo", thread)), [&](const std::string& each) {
            return field(proc.read(thread, "fdinfo/" + each), "ino") == inode_number;
@@ -36,8 +38,7 @@ std::vector<pid_t> runnable_readers(const ProcFolder& proc, const std::set<pid_t
     to_search.pop_back();
     if (!searched.insert(process).second) continue;
     for (const pid_t thread : proc.numbers(fmt::format("{}/task", process))) {
-      if (proc.read(thread, "status").contains("\nState:\tR") && may_have_open(proc, thread, inode_number))
-        found.push_back(thread);
+      if (is_runnable_reader(proc, thread, inode_number)) found.push_back(thread);
       std::ranges::copy(proc.children(process, thread), std::back_inserter(to_search));
     }
   }
@@ -70,6 +71,12 @@ bool has_moved_on(const Processes& processes, pid_t thread, Progress& first) {
 
 }  // namespace
 
+void note_size_asker(Inode& file, pid_t thread) {
+  std::erase(file.size_askers, thread);
+  if (file.size_askers.size() == kMostAskers) file.size_askers.erase(file.size_askers.begin());
+  if (thread != 0) file.size_askers.push_back(thread);
+}
+
 void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_size) {
   std::set<pid_t> openers;
   for (const uint64_t handle : file.readers) openers.insert(opener_in(handle));
@@ -77,8 +84,11 @@ void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_s
   if (openers.empty() || old_size % static_cast<uint64_t>(getpagesize()) == 0) return;
   LinuxLoop& loop = processes.loop();
   const auto threads = std::make_shared<std::vector<pid_t>>();
-  const auto search = [=, proc = processes.folder(), number = file.number] {
+  const auto search = [=, proc = processes.folder(), number = file.number, askers = file.size_askers] {
     *threads = runnable_readers(*proc, openers, number);
+    std::ranges::copy_if(askers, std::back_inserter(*threads), [&](pid_t thread) {
+      return std::ranges::count(*threads, thread) == 0 && is_runnable_reader(*proc, thread, number);
+    });
   };
   while (!run_detached(loop, kNever, search)) loop.sleep_for(kLongestPause);
   std::map<pid_t, Progress> first;

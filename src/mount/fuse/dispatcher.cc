@@ -7,6 +7,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/files/hash_tree.h"
+#include "mount/freshness/reads_under_way.h"
 #include "mount/fuse/dots.h"
 #include "mount/fuse/followers.h"
 #include "mount/fuse/hard_links.h"
@@ -248,6 +249,7 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
       return {};
     }
     if (request.see_through()) inode->agreed_size = values.st_size;
+    show_draft_to_holder(tree, *inode);
     return set_attributes(tree, request, inode, values, which & FUSE_SET_ATTR_MODE);
   };
   start_change(raw, change, changing_inode(raw, id));
@@ -280,16 +282,17 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
   start_change(raw, write, inode_at(raw, id));
 }
 
-void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
-                  fuse_file_info* /*file*/) {
+void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size, fuse_file_info* file) {
+  const uint64_t handle = file->fh;
   const uint64_t end = offset + size;
   if (mode != 0) return static_cast<void>(fuse_reply_err(raw, EOPNOTSUPP));
   if (refuses_size(raw, end)) return;
   const auto extend = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if (end <= inode->entry.size) return {};
     const bool agreed = inode->agreed_size == inode->entry.size;
-    WICK_TRY(tree.drafts.truncate(*inode, request.thread(), end));
+    WICK_TRY(tree.drafts.truncate(*inode, request.thread(), end, handle));
     if (agreed && request.see_through()) inode->agreed_size = end;
+    show_draft_to_holder(tree, *inode);
     return {};
   };
   start_change(raw, extend, inode_at(raw, id));
@@ -322,7 +325,7 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     inode->write_handles.erase(handle);
     Drafts::note_returned_opens(*inode, handle, 0);
     return tree.locks.release(*inode, handle, [&] {
-      tree.drafts.publish_resize(*inode, handle);
+      tree.drafts.publish_if_last_changer(*inode, handle);
       return release_file(tree, inode, access_in(handle));
     });
   };
@@ -415,6 +418,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       WICK_TRY(tree.output_looks.described(*inode, by_handle));
       tree.walks.described(request.thread(), *inode);
       if (writes) return get_attributes(tree, request, inode);
+      if (by_handle) note_size_asker(*inode, request.thread());
       catch_up(tree, *inode);
       if (has_lost_place(*inode)) return request.refuse(ESTALE);
       return get_attributes(tree, request, inode);

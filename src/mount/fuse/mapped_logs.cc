@@ -13,8 +13,9 @@ bool follows_mappable_log(const Inode& opened) {
 }  // namespace
 
 // An older Linux would refuse such a descriptor a shared mapping, which more programs need.
-bool must_bypass_pages(const Tree& tree, const Inode& opened) {
-  return follows_mappable_log(opened) && tree.connection.maps_direct_files();
+bool must_bypass_pages(const Tree& tree, pid_t thread, const Inode& opened) {
+  const bool may_be_log = opened.entry.interim || opened.entry.size == 0 || opened.being_written();
+  return (follows_mappable_log(opened) || (thread == 0 && may_be_log)) && tree.connection.maps_direct_files();
 }
 
 Result<void> collect_stores(Tree& tree, Inode& follower, uint64_t offset, size_t size) {

@@ -143,6 +143,10 @@ DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, cons
   // An empty file, as from `mktemp`, is worth no other's place.
   const bool has_version = source.entry && (source.entry->size > 0 || replaced.inodes.empty());
   if (!means_draft(writing, mover)) return has_version ? DraftMove::follows_entry : DraftMove::alone;
+  // Its writers have closed it and put it in place. Their idle children may keep it for hours.
+  if (writing.close_covered && !writing.closing && writing.handles > 0 && draft.entry.size > 0 &&
+      !writing.writers.interrupted() && tree.drafts.may_publish(draft) && !writing.writers.any_keeps_it())
+    return DraftMove::published_first;
   // Other machines must find the locked file at its name.
   if (draft.was_locked && tree.drafts.may_publish(draft)) return DraftMove::published_first;
   const bool is_all_new =

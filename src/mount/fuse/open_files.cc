@@ -245,7 +245,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   // Linux then drops its pages.
   if (is_watched || inode->has_stale_pages) handle.open_flags &= ~FOPEN_KEEP_CACHE;
   if (access == Access::read) {
-    if (must_bypass_pages(tree, *inode)) handle.open_flags |= FOPEN_DIRECT_IO;
+    if (must_bypass_pages(tree, request.thread(), *inode)) handle.open_flags |= FOPEN_DIRECT_IO;
     add_handle(tree, *inode);
   } else if (!begin_writing(tree, request, *inode, flags)) {
     return {};
@@ -260,6 +260,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
     inode->agreed_size = request.see_through() ? std::optional<uint64_t>(inode->entry.size) : std::nullopt;
     tree.moved_inputs.note_made(*inode);
     tree.behind.expect_close(inode);
+    show_draft_to_holder(tree, *inode);
   }
   if (access != Access::read)
     tree.outdated_reads.forget({inode->parent, inode->entry.name}, request.thread());
@@ -317,6 +318,7 @@ Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write&
   const std::optional<uint64_t> offset = WICK_TRY(tree.drafts.write(inode, request, write));
   if (!offset) return tell_linux(tree, inode);
   WICK_TRY(tree.drafts.tie_to_database(inode, request.thread()));
+  show_draft_to_holder(tree, inode);
   const bool heard = request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(write.data.size())});
   if (heard && *offset == write.offset) return {};
   // Linux does not know where the bytes are. It keeps their pages locked until it has been answered.

@@ -151,7 +151,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   const Takers takers = takers_for(tree_, process, *inode, call.handle);
   if (!inode->directory) WICK_TRY(give_stored_number(tree_, *inode));
   const File file = file_for(inode->serial, call.kind);
-  const LockRanges before = file->lock.held_by(call.owner);
+  LockRanges before = file->lock.held_by(call.owner);
 
   Result<std::optional<FileLock::Obstacle>> outcome = fail(Code::io);
   bool has_waited = false;
@@ -168,6 +168,8 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
     };
     outcome = file->lock.lock(call.owner, call.range, call.waits, may_map ? inode->id : 0, gives_up);
     if (!outcome || *outcome) return;
+    // The caller may have been killed meanwhile, which has ended its earlier locks.
+    if (!file->holders.contains(call.owner)) before = {};
     Holder& holder = file->holders.try_emplace(call.owner, Party{inode}, process).first->second;
     holder.handles[call.handle].set(call.range);
     holder.takers.insert(takers.begin(), takers.end());
@@ -206,6 +208,9 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   most.add(before);
   file->lock.limit(call.owner, most);
   if (file->lock.held_by(call.owner).empty()) file->holders.erase(call.owner);
+  if (!inode->directory && !inode->readers.contains(call.handle) &&
+      !inode->write_handles.contains(call.handle))
+    std::ignore = release(*inode, call.handle, [] { return Result<void>(); });
   return fresh;
 }
 
@@ -311,6 +316,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     return was_writer ? publish_logs(open) : Result<void>();
   };
   Result<void> published = outcome_of_save(publish());
+  if (was_writer && published) stop_showing_drafts(tree_, inode, holder.takers);
   tree_.brackets.before_unlock({file, &file->lock}, owner, kept);
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
@@ -346,6 +352,19 @@ void Locks::finish_unlocks() {
     file->unlocks.collect();
     file->unlocks.wait();
   }
+}
+
+std::set<pid_t> Locks::exclusive_takers(const Inode& inode) const {
+  Takers takers;
+  for (const FileLock::Kind kind : {kFcntl, kFlock}) {
+    const auto found = files_.find({inode.serial, kind});
+    if (found == files_.end()) continue;
+    for (const auto& [owner, holder] : found->second->holders) {
+      if (gives_up_exclusive(found->second->lock.held_by(owner), {}))
+        takers.insert(holder.takers.begin(), holder.takers.end());
+    }
+  }
+  return takers;
 }
 
 bool Locks::is_range_locked(const Inode& inode) const {

@@ -52,6 +52,8 @@ class Locks {
   // Blocks until the unlocks that Linux has asked for are done.
   void finish_unlocks();
 
+  // The takers of the exclusive locks on any version of the file.
+  std::set<pid_t> exclusive_takers(const Inode& inode) const;
   // Whether a process holds an `fcntl` lock that it took through this inode.
   bool is_range_locked(const Inode& inode) const;
   // Whether the thread's process has opened the file, but all that is unsaved has been written by others, who

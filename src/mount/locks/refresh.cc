@@ -9,6 +9,7 @@ namespace wick::mount {
 namespace {
 
 constexpr Duration kPatienceWithCreator = 500ms;
+constexpr Duration kPatienceWithWriter = 2s;
 constexpr Duration kRetryPause = 5ms;
 
 // The caller has the inode's turn.
@@ -62,8 +63,24 @@ Result<bool> extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, 
   return fail(Code::version_conflict, "another program here is reading the log's lines in another order");
 }
 
+// The inodes of the file that are open. A declared output's have `follow_draft`, and a log's followers
+// have their own way.
+std::vector<InodeRef> open_versions(Tree& tree, const Inode& file) {
+  if (!file.parent || tree.outputs.covers({file.parent, file.entry.name})) return {};
+  std::vector<InodeRef> versions = tree.inodes.at_name(*file.parent, file.entry.name);
+  std::erase_if(versions, [&](const InodeRef& each) {
+    return each->serial != file.serial || each->handles == 0 || each->split_from || each->follows_log;
+  });
+  return versions;
+}
+
+bool follows_holder(Tree& tree, const Inode& inode) {
+  return inode.follows && std::ranges::count(open_versions(tree, inode), &inode, &InodeRef::get) > 0;
+}
+
 // No unlock publishes a declared output, so a reader that locks it is shown the job's draft instead.
 void follow_draft(Tree& tree, Inode& inode) {
+  if (follows_holder(tree, inode) && !inode.follows->unpublished()) become_version(tree, inode, inode.entry);
   if (inode.writing || !inode.was_locked) return;
   if (inode.parent && tree.outputs.covers({inode.parent, inode.entry.name})) {
     const InodeRef draft = tree.inodes.unpublished(*inode.parent, inode.entry.name);
@@ -219,8 +236,55 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
   return {};
 }
 
-Result<void> save_other_drafts(Tree& tree, const Inode& inode) {
+void show_draft_to_holder(Tree& tree, Inode& changed) {
+  // Two threads may have changed both inodes at once.
+  if (std::exchange(changed.follows, nullptr)) changed.has_stale_pages = true;
+  if (!changed.parent || changed.parent->directory->children.count(changed.entry.name) < 2) return;
+  const Takers takers = tree.locks.exclusive_takers(changed);
+  const auto is_takers = [&](uint64_t handle) {
+    return !takers.empty() && opener_in(handle) != 0 &&
+           takers.contains(tree.processes.process_of(opener_in(handle)));
+  };
+  const auto may_follow = [&](const Inode& other) {
+    const Writing* writing = other.writing.get();
+    if (writing != nullptr &&
+        (!writing->is(DraftState::saved) || writing->mapped || !writing->writers.is_mappable()))
+      return false;
+    return other.entry.capability == changed.entry.capability &&
+           std::ranges::all_of(other.readers, is_takers) &&
+           std::ranges::all_of(other.write_handles, is_takers);
+  };
+  for (const InodeRef& other : open_versions(tree, changed)) {
+    if (changed.follows) return;
+    if (other.get() == &changed || (other->writing && other->writing->catching_up) ||
+        (other->follows.get() != &changed && !may_follow(*other)))
+      continue;
+    other->follows = changed.shared_from_this();
+    other->superseded = other->has_stale_pages = true;
+    // A write through the other inode keeps Linux's lock on that while it waits for this change.
+    std::ignore = tree.kernel_turns.change_bytes(*other, tree.loop.now() + kPatienceWithWriter,
+                                                 [] { return std::optional<uint64_t>(0); });
+  }
+}
+
+void stop_showing_drafts(Tree& tree, const Inode& locked, const Takers& takers) {
+  for (const InodeRef& other : open_versions(tree, locked)) {
+    if (other->follows && !other->follows->unpublished())
+      std::ignore = bring_up_to_date(tree, *other, takers);
+  }
+}
+
+Result<void> save_other_drafts(Tree& tree, Inode& inode) {
   if (!inode.parent || !inode.writing || inode.unpublished()) return {};
+  if (const InodeRef followed = inode.follows) {
+    inode.writing->catching_up = true;
+    const Finally done([writing = inode.writing] { writing->catching_up = false; });
+    WICK_TRY(tree.drafts.sync(*followed));
+    const auto turn = take_turn(tree.loop, inode);
+    std::optional<Entry> entry = WICK_TRY(newer_version(tree, inode));
+    if (entry && inode.follows) become_version(tree, inode, *std::move(entry));
+    return {};
+  }
   std::vector<InodeRef> versions = tree.inodes.at_name(*inode.parent, inode.entry.name);
   std::erase_if(versions, [&](const InodeRef& each) { return each->serial != inode.serial; });
   if (versions.size() < 2) return {};

@@ -25,7 +25,11 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
 Result<void> give_stored_number(Tree& tree, Inode& inode);
 // A lock can bring two inodes to one version, and its holder may write through both. So before one gets a
 // draft, the other's is saved, which keeps the changes in their order. Blocks.
-Result<void> save_other_drafts(Tree& tree, const Inode& inode);
+Result<void> save_other_drafts(Tree& tree, Inode& inode);
+// The holder may also read through both. So from a change of one until the unlock, the other follows its
+// draft. Both block.
+void show_draft_to_holder(Tree& tree, Inode& changed);
+void stop_showing_drafts(Tree& tree, const Inode& locked, const Takers& takers);
 // Has Linux drop any stale pages, and take the present size.
 Result<void> tell_linux(Tree& tree, Inode& inode);
 

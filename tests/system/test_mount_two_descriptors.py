@@ -1,0 +1,63 @@
+"""A lock's holder has descriptors of one file from before and after another machine's save."""
+
+import fcntl
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+from mounts import MountTest
+
+
+class TwoDescriptors(MountTest):
+    def open_both(self, name, *ways):
+        (self.b / name).write_bytes(b"first")
+        early = self.enterContext(open(self.a / name, ways[0], 0))
+        (self.b / name).write_bytes(b"second")
+        return early.fileno(), self.enterContext(open(self.a / name, ways[1], 0)).fileno()
+
+    def test_it_reads_its_unsaved_writes_through_the_other(self):
+        for way in "rb", "r+b":
+            for locked in 0, 1:
+                with self.subTest(way=way, locked=locked):
+                    name = f"{way}{locked}"
+                    reader, writer = both = self.open_both(name, way, "r+b")
+                    fcntl.flock(both[locked], fcntl.LOCK_EX)
+                    self.assertEqual(os.pread(reader, 99, 0), b"second")
+                    os.pwrite(writer, b"the third one", 0)
+                    self.assertEqual(os.pread(reader, 99, 0), b"the third one")
+                    os.ftruncate(writer, 3)
+                    self.assertEqual((os.fstat(reader).st_size, os.pread(reader, 99, 0)), (3, b"the"))
+                    self.assertEqual((self.b / name).read_bytes(), b"second")
+                    fcntl.flock(both[locked], fcntl.LOCK_UN)
+                    self.assertEqual([os.pread(reader, 99, 0), (self.b / name).read_bytes()], [b"the"] * 2)
+
+    def test_two_threads_append_through_both_at_once(self):
+        both = self.open_both("log", "a+b", "a+b")
+        fcntl.flock(both[0], fcntl.LOCK_EX)
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(lambda each: [os.write(each, b".") for _ in range(50)], both))
+        fcntl.flock(both[0], fcntl.LOCK_UN)
+        self.assertEqual((self.b / "log").read_bytes(), b"second" + b"." * 100)
+
+    def test_random_calls_through_both_act_on_one_file(self):
+        for seed, ways in enumerate((("r+b", "r+b"), ("a+b", "r+b"), ("r+b", "a+b"), ("a+b", "a+b"))):
+            chance, name, model = random.Random(seed), str(seed), bytearray(b"second")
+            both = self.open_both(name, *ways)
+            for _ in range(10):
+                locked = chance.choice(both)
+                fcntl.flock(locked, fcntl.LOCK_EX)
+                for _ in range(10):
+                    which, at, data = chance.randrange(2), chance.randrange(6000), chance.randbytes(99)
+                    if chance.random() < 0.2:
+                        os.ftruncate(both[which], at)
+                        model = model.ljust(at, b"\0")[:at]
+                    else:
+                        at = len(model) if ways[which] == "a+b" else at
+                        os.pwrite(both[which], data, at)
+                        model = model.ljust(at, b"\0")
+                        model[at:at + len(data)] = data
+                    for each in chance.sample(both, chance.randrange(3)):
+                        size = chance.choice((1, 1 << 16))
+                        self.assertEqual(os.pread(each, size, 0), model[:size])
+                fcntl.flock(locked, fcntl.LOCK_UN)
+                self.assertEqual((self.b / name).read_bytes(), model)
