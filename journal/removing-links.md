@@ -24,5 +24,8 @@ listing of the top folder alone is harmless unless the program shuns symlinks, a
 - `find` opens with `O_NOFOLLOW`, and so has said that it means no link's contents. That binds its children and the reader of its output. A shell's `LINK/*` does not.
 - A program that makes a file there is no remover, as `gzip -r` shows. Nor is one that sleeps by itself after a listing. One that is stopped, starved or waiting for the servers stays bound.
 
+**Looked at again, and left.** A `**` pattern and BusyBox's `find` shun symlinks by `lstat`. Binding the children of such a walk would refuse every `rm` that is typed in that shell
+afterwards. Binding `find`'s process group, where its pipe is hidden, would do the same to a whole script. And `import` followed by `rmtree(LINK/sub)` makes the very calls of a hand-written remover, so it stays refused.
+
 **What remains.** A list of names that reaches `rm` in any other way, as in `rm $(find LINK -type f)`, is the same as names that were typed. A hand-written remover that is given
 the link itself, and would follow a symlink too, takes the top folder's files until it descends. Renames are not refused.

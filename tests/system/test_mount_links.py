@@ -85,6 +85,19 @@ class Links(MountTest):
                              "os.remove('shot/assets/' + name)")
         self.assertEqual(sorted(os.listdir(self.b / "assets")), ["1", "a", "s", "z"])
 
+    @known_bug("only a walk that opens with O_NOFOLLOW binds the commands that it starts")
+    def test_or_a_shells_pattern_finds_the_names(self):
+        before = shell("find assets", self.b)
+        shell("shopt -s globstar; rm shot/**/2/z* || :", self.a)
+        self.assertEqual(shell("find assets", self.b), before)
+
+    def test_or_a_command_of_its_own_makes_files_there(self):
+        script = """export LC_ALL=C; touch assets/1/2/log
+                    find shot -depth -name log -exec gzip {} ';' -o -name 2 -delete 2> said || :
+                    grep -q 'not permitted' said; test ! -e assets/1/2/log; rm assets/1/2/log.gz"""
+        shell(script, self.a)
+        self.job(script)
+
     def test_or_another_machine_adds_a_name_meanwhile(self):
         link = self.a / "shot/assets"
         for name in sorted(os.listdir(link)):
@@ -115,6 +128,25 @@ class Links(MountTest):
             self.assertEqual(program(f"lock = 'shot/assets/lock'; {take}(lock); os.listdir('shot/assets'); "
                                      f"{end}(lock)"), "ok")
         self.assertEqual(program("import shutil; os.makedirs(lock + '/inner'); shutil.rmtree(lock)"), "ok")
+
+    def test_even_if_it_has_made_that_under_another_name(self):
+        program = Holder(self, self.a)
+        self.assertEqual(program("lock = 'shot/assets/lock'; os.mkdir(lock + '.new'); "
+                                 "os.mknod(lock + '.new/me'); os.rename(lock + '.new', lock)"), "ok")
+        self.assertEqual(program("list(os.walk('shot/assets')); os.remove(lock + '/me'); os.rmdir(lock)"),
+                         "ok")
+        self.assertEqual(program("os.remove('shot/assets/a')"), "EPERM")
+
+    def test_what_was_removed_on_purpose_stays_removed(self):
+        before = set(shell("find assets", self.b).split())
+        self.assertEqual(Holder(self, self.a)("link = 'shot/assets'; os.listdir(link); "
+                                              "os.unlink(link + '/a'); os.rmdir(link)"), "ok")
+        self.assertEqual(before ^ set(shell("find assets", self.b).split()), {"assets/a"})
+
+    @known_bug("a program that has only glanced at a link may not remove an older folder there as a tree")
+    def test_a_script_there_may_remove_a_tree_that_it_is_given(self):
+        (self.a / "assets/tool.py").write_text("import shutil, sys; shutil.rmtree(sys.argv[1])")
+        shell("python3 shot/assets/tool.py shot/assets/1", self.a)
 
     def test_make_may_remove_a_failed_target_and_a_script_there_a_name_that_it_is_given(self):
         (self.a / "shot/Makefile").write_text(".DELETE_ON_ERROR:\n%.exr: %\n\techo half > $@; false\n")

@@ -100,12 +100,17 @@ void LinkWalks::made(pid_t thread, const Place& place) {
     above = above->parent.get();
   if (!is_link(*above)) return;
   if (made_.size() >= kMostNoted) made_.clear();
-  made_.emplace(tree_.processes.process_of(thread), place.parent->id, place.name);
+  for (const InodeRef& each : tree_.inodes.at_name(*place.parent, place.name))
+    made_.emplace(tree_.processes.process_of(thread), each->serial);
 }
 
+// A file that one of its commands makes says nothing of what `find` itself is after.
 void LinkWalks::made_file(pid_t thread, const Place& place) {
   made(thread, place);
-  for (const Key& key : binding(thread, *place.parent)) walks_.erase(key);
+  for (const Key& key : binding(thread, *place.parent)) {
+    walks_.at(key)->binds_others = false;
+    if (key.second == tree_.processes.process_of(thread)) walks_.erase(key);
+  }
 }
 
 bool LinkWalks::refuses_removal(pid_t thread, const Place& place) {
@@ -124,7 +129,7 @@ bool LinkWalks::refuses_removal(pid_t thread, const Place& place) {
 bool LinkWalks::is_in_own_folder(pid_t thread, const Inode& directory) const {
   const pid_t process = tree_.processes.process_of(thread);
   for (const Inode* each = &directory; each->parent && !is_link(*each); each = each->parent.get()) {
-    if (made_.contains({process, each->parent->id, each->entry.name})) return true;
+    if (made_.contains({process, each->serial})) return true;
   }
   return false;
 }
@@ -132,10 +137,10 @@ bool LinkWalks::is_in_own_folder(pid_t thread, const Inode& directory) const {
 // Such as its lock file, or a target that a command of `make` has spoiled.
 bool LinkWalks::is_own(pid_t thread, const Walk& walk, const Place& place) const {
   const auto is_new = [&](const InodeRef& each) {
-    return each->was_opened && each->entry.changed >= walk.began;
+    return made_.contains({tree_.processes.process_of(thread), each->serial}) ||
+           (each->was_opened && each->entry.changed >= walk.began);
   };
-  return made_.contains({tree_.processes.process_of(thread), place.parent->id, place.name}) ||
-         std::ranges::any_of(tree_.inodes.at_name(*place.parent, place.name), is_new);
+  return std::ranges::any_of(tree_.inodes.at_name(*place.parent, place.name), is_new);
 }
 
 std::optional<bool> LinkWalks::works_in(pid_t thread, const Inode& link) const {

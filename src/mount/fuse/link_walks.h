@@ -79,8 +79,8 @@ class LinkWalks {
   std::map<pid_t, Approach> approaches_;
   std::map<uint64_t, Open> opens_;
   std::map<Key, WalkRef> walks_;
-  // The names that processes have lately made behind links, with their directories' ids.
-  std::set<std::tuple<pid_t, uint64_t, std::string>> made_;
+  // What processes have lately made behind links. It goes by serials, since those outlast a rename.
+  std::set<std::pair<pid_t, uint64_t>> made_;
   std::set<std::pair<pid_t, uint64_t>> listed_;  // The directories that threads have lately listed.
   Threads threads_;
 };
