@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "cli/callers_locks.h"
 #include "cli/output.h"
 
 namespace wick::cli {
@@ -73,7 +74,7 @@ int dispatch(Commands commands, Words words) {
   if (chosen != commands.end()) {
     words.erase(name, name + (two_words ? 2 : 1));
     Command command(chosen->name, chosen->timing, chosen->summary, std::move(words));
-    return command.finish(chosen->function(command), chosen->effect);
+    return command.finish(run_under_callers_locks(chosen->name, command, chosen->function), chosen->effect);
   }
 
   if (listing(commands, first + ' ').empty()) {

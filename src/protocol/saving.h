@@ -1,5 +1,5 @@
 // How a job asks its mount for `sync`, `syncfs` and the `flock` of a folder, which Linux does not pass on to
-// FUSE.
+// FUSE, and how the `wick` command asks about its caller's locks.
 #pragma once
 
 #include <linux/ioctl.h>
@@ -8,6 +8,8 @@ namespace wick {
 
 // An `ioctl` on any file or folder of a mount.
 inline constexpr unsigned kSaveEverything = _IO('W', 0xc5);
+// Likewise. The servers confirm that file's locks, and it fails with ENOLCK if its caller has lost any lock.
+inline constexpr unsigned kConfirmLocks = _IO('W', 0xc6);
 // An `ioctl` on a folder. The second argument of `flock` is added to it.
 inline constexpr unsigned kLockFolder = _IO('W', 0xd0);
 inline constexpr unsigned kFlockBits = 0xf;

@@ -19,6 +19,7 @@
 #include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
+#include "mount/locks/confirmation.h"
 #include "mount/locks/refresh.h"
 #include "protocol/saving.h"
 
@@ -486,6 +487,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.ioctl = [](fuse_req_t raw, Id id, unsigned call, void*, fuse_file_info* file, unsigned, const void*,
                 size_t, size_t) {
     if (call == kSaveEverything) return start(raw, save_everything);
+    if (call == kConfirmLocks) return start_even_if_fenced(raw, confirm_locks, inode_at(raw, id));
     if ((call & ~kFlockBits) == kLockFolder && inode_at(raw, id)->directory)
       return start(raw, lock_folder, inode_at(raw, id), flock_call(file->fh, file->fh, call & kFlockBits));
     fuse_reply_err(raw, ENOTTY);

@@ -1,0 +1,93 @@
+"""The `wick` command, in a script that holds a lock on a mount."""
+
+import signal
+import subprocess
+import unittest
+
+from cluster import WICK, known_bug
+from mounts import MountTest, shell
+
+
+class Commands(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def start(self, script, *options):
+        """Runs it under the lock, until it prints a line."""
+        (self.b / "count").write_text("first")
+        self.mount, folder = self.new_mount("w0")
+        self.script = subprocess.Popen(["flock", *options, "lock", "bash", "-c", script, WICK], cwd=folder,
+                                       env=self.cluster.env, text=True, stdin=subprocess.PIPE,
+                                       stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self.addCleanup(lambda: self.script.returncode is None and self.script.communicate(timeout=60))
+        self.assertEqual(self.script.stdout.readline(), "\n")
+
+    def take_the_lock_away(self):
+        self.mount.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(self.wake)
+        shell("flock lock sh -c 'printf second > count'", self.b)
+
+    def wake(self):
+        self.mount.process.send_signal(signal.SIGCONT)
+
+    def finish(self):
+        self.said = self.script.communicate("\n", timeout=120)[1]
+        return self.script.returncode, (self.b / "count").read_text()
+
+    def test_a_holder_may_use_them(self):
+        self.start("echo; read; printf a | $0 put - count && $0 run -- sh -c 'printf b >> count'")
+        self.assertEqual(self.finish(), (0, "ab"))
+
+    def test_one_that_has_lost_its_lock_may_not(self):
+        for command, status in ("put - count", 1), ("rm count", 1), ("run -- rm count", 125):
+            with self.subTest(command):
+                self.start(f"echo; read; $0 {command}")
+                self.take_the_lock_away()
+                self.wake()
+                self.assertEqual(self.finish(), (status, "second"))
+                self.assertIn("has lost a lock", self.said)
+
+    def test_others_on_its_mount_may(self):
+        self.start("echo; read; $0 rm count; echo $?; read")
+        self.take_the_lock_away()
+        self.wake()
+        print(file=self.script.stdin, flush=True)
+        self.assertEqual(self.script.stdout.readline(), "1\n")
+        subprocess.run(["bash", "-c", "$0 put - copy < count 3< lock", WICK], env=self.cluster.env,
+                       cwd=self.mount.path / self.a.name, check=True)
+        self.assertEqual((self.b / "copy").read_text(), "second")
+
+    def lose_it_during_a_job(self):
+        self.start("$0 run -- bash -c 'echo; read; printf late > count'")
+        self.take_the_lock_away()
+        self.wake()
+        return self.finish()
+
+    def test_a_loss_during_the_command_is_reported_and_the_bytes_are_kept(self):
+        self.assertEqual(self.lose_it_during_a_job()[0], 123)
+        self.assertIn("lost a lock", self.said)
+        self.cluster.run("restore", f"{self.name}/count")
+        self.assertEqual((self.b / "count").read_text(), "second")
+
+    @known_bug("a job goes on after its submitter has lost a lock")
+    def test_and_the_job_changes_nothing(self):
+        count = self.lose_it_during_a_job()[1]
+        self.assertEqual(count, "second")
+
+    @known_bug("a command that has inherited no file of the mount knows nothing of its caller's lock")
+    def test_nor_does_a_command_that_has_not_inherited_the_lock(self):
+        self.start("echo; read; $0 put - count", "--close")
+        self.take_the_lock_away()
+        self.wake()
+        self.assertEqual(self.finish()[1], "second")
+
+    def test_a_stopped_mount_fails_no_command_that_has_no_lock(self):
+        (self.b / "f").touch()
+        mount, folder = self.new_mount("w0")
+        script = f"exec 3< {folder}/f; kill -STOP {mount.process.pid}; exec $0 mkdir {self.name}/made"
+        subprocess.run(["bash", "-c", script, WICK], env=self.cluster.env, check=True, timeout=60,
+                       capture_output=True)
+        self.assertTrue((self.b / "made").is_dir())
+
+
+if __name__ == "__main__":
+    unittest.main()
