@@ -1,5 +1,6 @@
 """Directories that a mount reaches through a link, or that change while a program is inside."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -195,3 +196,22 @@ class PathsTest(MountTest):
         finally:
             self.cluster.run("fault", "heal")
         self.assertEqual([holder.wait(60), victim.wait(60)], [0, -signal.SIGKILL])
+
+    @known_bug("in an outage, a killed process that Linux has queued behind another's call waits for that")
+    def test_and_the_killed_one_ends_during_the_outage(self):
+        _, folder = self.new_mount("w1", "--timeout", "10m")
+        inside = os.open(folder, os.O_PATH)
+        self.addCleanup(os.close, inside)
+        cwd = f"/proc/{os.getpid()}/fd/{inside}"
+        self.cluster.run("fault", "partition", "w1")
+        try:
+            holder = self.start_until(["mkdir", "d"], cwd, "request_wait")
+            victim = self.start_until(["mkdir", "e"], cwd, "State:\tD")
+            victim.kill()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                victim.wait(20)
+            in_outage = victim.poll()
+        finally:
+            self.cluster.run("fault", "heal")
+        self.assertEqual(holder.wait(60), 0)
+        self.assertEqual(in_outage, -signal.SIGKILL)
