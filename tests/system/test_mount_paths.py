@@ -135,7 +135,9 @@ class PathsTest(MountTest):
         return process
 
     def test_killing_a_process_that_waits_for_one_mount_fails_no_call_on_another(self) -> None:
-        here, there = (self.new_mount("w1", "--timeout", timeout)[0].path for timeout in ("10m", "5s"))
+        patient, hasty = (self.new_mount("w1", "--timeout", timeout)[0] for timeout in ("10m", "5s"))
+        hasty.statuses.append(123)  # Its holders time out, perhaps after their calls have left.
+        here, there = patient.path, hasty.path
         self.cluster.run("fault", "partition", "w1")
         self.addCleanup(self.cluster.run, "fault", "heal")
         bystander = self.start_until(["mkdir", here / "bystander"], "/", "request_wait")
