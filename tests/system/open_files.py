@@ -114,6 +114,19 @@ class OpenFilesCases(MountTest):
         self.do("|os.write(2, b'one '); os.fsync(2)", "|os.write(2, b'two'); os.fsync(2)")
         self.check(log="new one two", older="old")
 
+    def test_it_undoes_no_rotation_and_no_append(self):
+        for change, left in (("mv log older", {"log": "one two", "older": "old "}),
+                             ("truncate -s 0 log", {"log": "one two"}),
+                             ("printf 'new ' >> log", {"log": "old new one two"})):
+            shell("rm -f *", self.b)
+            self.do("|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)",
+                    "|os.write(2, b'old '); os.fsync(2)")
+            shell(change, self.b)
+            self.do("|os.write(2, b'one '); os.fsync(2)", "|os.write(2, b'two'); os.fsync(2)")
+            self.check(**left)
+            self.assertEqual(self.sees("open('log').read()"), left["log"])
+            self.new_driver()
+
     def test_truncating_an_open_log_erases_no_later_line(self):
         for unsaved in (b"", b"unsaved"):
             shell("printf old > log", self.b)

@@ -24,6 +24,25 @@ class KnownMountBugs(MountTest):
         shell("printf later >> log", self.b)
         self.assertEqual((writer("f.close()"), (self.b / "log").read_text()), ("ok", "head later"))
 
+    @known_bug("a closed file waits for workers that were forked while it was open")
+    def test_a_closed_file_shows_although_an_idle_fork_has_it(self):
+        (self.a / "result").write_text("old")
+        self.assertEqual(Holder(self, self.a)("f = open('result', 'w'); r, w = os.pipe(); "
+                                              "os.fork() or (os.close(w), os.read(r, 1), os._exit(0)); "
+                                              "f.write('new'); f.close()"), "ok")
+        self.assertEqual((self.b / "result").read_text(), "new")
+
+    @known_bug("the standard error of a process that the mount may not trace is no log")
+    def test_a_killed_programs_last_words_are_kept_although_it_may_not_be_traced(self):
+        (self.a / "log").write_text("old")
+        blind = ["setpriv", "--bounding-set", "-sys_ptrace"] if os.getuid() == 0 else []
+        program = Holder(self, self.new_mount("w0", wrapper=blind)[1])
+        self.assertEqual(program("import ctypes; ctypes.CDLL(None).prctl(4, 0); f = open('log', 'w'); "
+                                 "os.dup2(f.fileno(), 2); os.write(2, b'last words')"), "ok")
+        program.process.kill()
+        program.process.wait()
+        self.assertEqual((self.b / "log").read_text(), "last words")
+
     @known_bug("a lock on a directory excludes nobody on other mounts")
     def test_a_directorys_lock_has_one_holder(self):
         here, there = (os.open(folder, os.O_RDONLY) for folder in (self.a, self.b))

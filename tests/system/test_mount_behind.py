@@ -201,8 +201,9 @@ class BehindTest(MountTest):
             file = os.open("{own}/temporary", os.O_WRONLY | os.O_CREAT)
             os.write(file, b"{own}")
             if os.fork() != 0:
-                os.close(file)
+                os.close(os.dup(file))
                 os.rename("{own}/temporary", "{other}/f")
+                os.close(file)
                 os.write(1, b"\\n")
                 os._exit(os.wait()[1] != 0)
             os.read(0, 1)

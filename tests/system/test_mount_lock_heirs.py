@@ -5,7 +5,7 @@ import signal
 import subprocess
 import unittest
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 
 # `pause` lets the test act, and `fork` goes on in a child.
@@ -133,6 +133,15 @@ class Heirs(MountTest):
     def test_nor_does_another_orphans(self):
         self.start("lock = open('lock'); orphan(); subprocess.run(['flock', '0'], stdin=lock); pause()",
                    self.a)
+        holder = self.program
+        self.start("lock = open('lock'); orphan(); f = open('table', 'wb', 0); f.write(b'ne'); pause()",
+                   self.a)
+        holder.communicate()
+        self.assertEqual(self.under_lock("cat table"), "old")
+
+    @known_bug("two daemons' opens of one lock file cannot be told apart")
+    def test_even_if_that_has_inherited_its_lock(self):
+        self.start("flock(lock := open('lock'), LOCK_EX); orphan(); pause()", self.a)
         holder = self.program
         self.start("lock = open('lock'); orphan(); f = open('table', 'wb', 0); f.write(b'ne'); pause()",
                    self.a)

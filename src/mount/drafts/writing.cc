@@ -102,7 +102,8 @@ void Writing::emptied(uint64_t handle) {
 }
 
 void Writing::changed_in_place(uint64_t handle, bool adds_to_log) {
-  if (adds_to_log && is_merged()) return;
+  // Once a log has been published, its `O_TRUNC` is in the past.
+  if (adds_to_log && only_appended()) return;
   if (unheard && !adds_to_log) std::ranges::for_each(unheard->tries, [](auto& each) { each.edited = true; });
   has_appender = false;
   if (origin_ == Origin::truncated) return;
