@@ -55,11 +55,17 @@ Result<void> PortTenure::take() {
   }
 }
 
+proto::Tenure PortTenure::renewal() const {
+  proto::Tenure renewal = tenure_;
+  if (client_.login.fence) renewal.set_fenced_job(client_.login.service_job);
+  return renewal;
+}
+
 Error PortTenure::keep() {
   Loop& loop = client_.session.loop();
   while (true) {
     const Instant sent = loop.now();
-    const auto state = locate_.renew(client_.login.run_pass, tenure_, {sent + kPortLease});
+    const auto state = locate_.renew(client_.login.run_pass, renewal(), {sent + kPortLease});
     awaits_handlers_ |= state && state->predecessor_finishing();
     // While the servers do not answer, the predecessor cannot say that it is finishing.
     predecessor_ends_ += std::max<Duration>(loop.now() - sent - (state ? kPortRenewalPeriod : 0s), 0s);
@@ -78,7 +84,7 @@ Error PortTenure::keep() {
 }
 
 void PortTenure::keep_finishing() {
-  proto::Tenure finishing = tenure_;
+  proto::Tenure finishing = renewal();
   finishing.set_finishing(true);
   for (Loop& loop = client_.session.loop();;) {
     const Instant sent = loop.now();

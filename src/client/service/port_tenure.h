@@ -51,6 +51,7 @@ class PortTenure final : public Generations {
 
  private:
   Result<proto::TenureState> enlist();
+  proto::Tenure renewal() const;
   Result<proto::GenerationPage> page(uint64_t first_object, uint32_t limit);
   Result<void> set(uint64_t object, uint64_t from, uint64_t to);
 

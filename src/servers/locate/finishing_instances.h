@@ -1,32 +1,38 @@
 // The instances of users' services whose last handlers still run. Each says so again and again, so only the
 // leader's memory need have them.
+//
+// A job's attempt starts only once the earlier ones have been fenced, so it need not wait for their handlers.
 #pragma once
 
 #include <map>
 #include <string>
 
+#include "protocol/locate.pb.h"
 #include "protocol/safety_times.h"
 
 namespace wick::locate {
 
 class FinishingInstances {
  public:
-  void note(const std::string& port, uint64_t epoch, Instant now) {
+  void note(const std::string& port, const proto::Tenure& tenure, Instant now) {
     if (now >= swept_ + kPortLease) {
       std::erase_if(by_port_, [&](const auto& each) { return each.second.until <= now; });
       swept_ = now;
     }
-    by_port_[port] = {epoch, now + kPortLease};
+    by_port_[port] = {tenure.epoch(), tenure.fenced_job(), now + kPortLease};
   }
 
-  bool has_before(const std::string& port, uint64_t epoch, Instant now) const {
+  bool has_before(const std::string& port, const proto::Tenure& tenure, Instant now) const {
     const auto found = by_port_.find(port);
-    return found != by_port_.end() && found->second.epoch < epoch && now < found->second.until;
+    if (found == by_port_.end()) return false;
+    const auto& [epoch, fenced_job, until] = found->second;
+    return epoch < tenure.epoch() && now < until && (fenced_job == 0 || fenced_job != tenure.fenced_job());
   }
 
  private:
   struct Report {
     uint64_t epoch = 0;
+    uint64_t fenced_job = 0;
     Instant until;
   };
 

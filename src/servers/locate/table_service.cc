@@ -147,7 +147,7 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
 
 Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& tenure) {
   const std::string port = WICK_TRY(proven(tenure.proof()));
-  if (tenure.finishing()) finishing_.note(port, tenure.epoch(), context_.loop().now());
+  if (tenure.finishing()) finishing_.note(port, tenure, context_.loop().now());
   bool has_moved = false;
   uint64_t skipped = 0;
   proto::TenureState state = WICK_TRY(group_.query([&](View& view) {
@@ -157,7 +157,7 @@ Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& 
     return tenure_of(view, port, tenure.epoch());
   }));
   state.set_generations_to_skip(skipped);
-  state.set_predecessor_finishing(finishing_.has_before(port, tenure.epoch(), context_.loop().now()));
+  state.set_predecessor_finishing(finishing_.has_before(port, tenure, context_.loop().now()));
   if (!has_moved) return state;
   Command command;
   command.set_format(kFormat);
