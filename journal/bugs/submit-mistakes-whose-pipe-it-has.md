@@ -6,10 +6,10 @@
 
 **Cause.** Only the parent was asked whose pipe it was. And no pipe was ever consumed, so all had to fit in its buffer, where such writes take a page each.
 
-**Fix.** An ancestor whose command ends with this one's is passed over, and those above the caller are asked too. A pipe that none of them can read is read to its end.
+**Fix.** An ancestor whose command ends with this one's is passed over, and those above the caller are asked too. A pipe that none of them can read is read to its end. So is a socket with no right to write, which is how ksh makes its pipelines.
 
 **Cost.** `sleep 60 | wick submit true` submits after a minute. The shell waits that long anyway, and a line after 10 s says why.
 
 **Open.** A shell function, a wrapping script and dash's here-document leave the pipe as the shell's own input, exactly as a loop's list is. Linux does not say whether a pipe has been read from.
 
-**Test.** The last five of `tests/system/test_job_output.py`.
+**Test.** The last six of `tests/system/test_job_output.py`.

@@ -1,5 +1,6 @@
 #include "cli/input_origin.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -44,6 +45,12 @@ InputOrigin origin_by(pid_t process, const fs::path& input) {
   return error ? InputOrigin::hidden : origin;
 }
 
+// The pipelines of ksh are sockets, whose modes it sets to say which way they go.
+bool is_two_way_socket() {
+  struct stat status{};
+  return fstat(STDIN_FILENO, &status) == 0 && S_ISSOCK(status.st_mode) && (status.st_mode & S_IWUSR) != 0;
+}
+
 }  // namespace
 
 InputOrigin origin_of_input() {
@@ -51,7 +58,7 @@ InputOrigin origin_of_input() {
   const fs::path input = fs::read_symlink("/proc/self/fd/0", error);
   const pid_t caller = find_caller();
   const InputOrigin origin = origin_by(caller, input);
-  if (origin != InputOrigin::inherited && input.native().starts_with("socket:")) return InputOrigin::hidden;
+  if (origin != InputOrigin::inherited && is_two_way_socket()) return InputOrigin::hidden;
   if (origin != InputOrigin::pipeline) return origin;
   // Whoever has adopted an orphan says nothing of where its input came from.
   if (getsid(caller) != getsid(0)) return InputOrigin::hidden;

@@ -1,7 +1,9 @@
 """What `wick run` prints and exits with is what its command did, whatever happened on the way."""
 
 import json
+import os
 import signal
+import socket
 import subprocess
 import time
 
@@ -176,6 +178,19 @@ class Reports(ClusterTest):
     def test_a_first_stage_may_be_silent_for_long(self):
         script = ": > said; (until [ -s said ]; do sleep .1; done; echo echo ran) | wick submit sh 2> said"
         self.assertEqual(self.outputs_of_jobs(script), ["ran"])
+
+    def test_a_pipeline_may_be_a_socket_as_in_ksh(self):
+        reader, writer = socket.socketpair()
+        os.fchmod(reader.fileno(), 0o400)
+        with reader, writer, self.cluster.start("submit", "sh", stdin=reader, stdout=subprocess.PIPE,
+                                                wrapper=["sh", "-c", 'read go; exec "$@"', "sh"]) as submit:
+            reader.close()
+            writer.sendall(b"\n")
+            with self.assertRaises(subprocess.TimeoutExpired):
+                submit.wait(1)
+            writer.sendall(b"echo ran")
+            writer.close()
+            self.assertEqual(self.output_of(submit.stdout.read().decode().strip()), "ran")
 
     def test_a_piped_script_passes_through_a_wrapper(self):
         for wrapper in ("timeout 99", "flock lock timeout 99 env A=b"):
