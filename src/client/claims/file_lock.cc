@@ -5,6 +5,7 @@
 #include "client/claims/claimant.h"
 #include "client/claims/claims.h"
 #include "client/locate/locator.h"
+#include "client/names/fences.h"
 #include "protocol/claim.wick.h"
 #include "protocol/retry.h"
 #include "protocol/safety_times.h"
@@ -197,6 +198,7 @@ Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Pati
   LockRequest request;
   *request.mutable_terms() = claim_->terms();
   request.set_claimant(claimant_of(client_));
+  if (client_.login.fence) *request.mutable_fence() = to_wire(*client_.login.fence);
   request.set_file(serial_);
   request.set_kind(kind_);
   *request.mutable_wanted() = range.wire();

@@ -38,6 +38,11 @@ bool has_lost_its_login(const ServerContext& context, const stored::Claim& claim
   return !require_not_removed(context, claim.account()) || (pass && is_refused(context, *pass));
 }
 
+bool is_of_fenced_attempt(NameGroup& names, const stored::Claim& claim) {
+  const auto look = [&](View& view) -> Result<bool> { return is_fenced(view, claim.fence()); };
+  return claim.has_fence() && names.group().query(look).value_or(false);
+}
+
 }  // namespace
 
 Recalls::Recalls(NameGroup& names)
@@ -180,6 +185,7 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
   for (Duration silence(before.nanoseconds()); silence < kClaimSilence;) {
     if (!names_.group().leading()) return held_up();
     if (silence >= kSilenceStep) WICK_TRY(note(silence));
+    if (is_of_fenced_attempt(names_, claim)) break;
     if (has_lost_its_login(names_.context(), claim) || names_.claims().find(claim.id()) == nullptr) break;
     const Instant began = loop.now();
     const Address address = address_of(claim);
