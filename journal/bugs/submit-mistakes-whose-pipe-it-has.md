@@ -8,8 +8,10 @@
 
 **Fix.** An ancestor whose command ends with this one's is passed over, and those above the caller are asked too. A pipe that none of them can read is read to its end. So is a socket with no right to write, which is how ksh makes its pipelines.
 
+**Wrong guess.** At first a pipe was consumed behind a wrapper too. An independent check showed that a script with `while read x; do "$@"; done` then lost its list. Such a pipe is only copied, and must end within 10 s.
+
 **Cost.** `sleep 60 | wick submit true` submits after a minute. The shell waits that long anyway, and a line after 10 s says why.
 
 **Open.** A shell function, a wrapping script and dash's here-document leave the pipe as the shell's own input, exactly as a loop's list is. Linux does not say whether a pipe has been read from.
 
-**Test.** The last six of `tests/system/test_job_output.py`.
+**Test.** The last nine of `tests/system/test_job_output.py`.

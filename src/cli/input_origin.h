@@ -1,7 +1,7 @@
 // Whose pipe or socket this process's standard input is, as far as /proc shows.
 //
 // The *caller* is the nearest ancestor that is no wrapper. A *wrapper*, such as `timeout` or `flock`, has
-// this very command at the end of its own.
+// this very command at the end of its own, and runs no script.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,7 @@ namespace wick::cli {
 
 enum class InputOrigin : uint8_t {
   pipeline,   // It was made for this command, and no ancestor has kept it.
+  wrapped,    // It seems so too, but a wrapper or a new session may hide another reader.
   inherited,  // It is the caller's standard input too.
   shared,     // The caller, or an ancestor of that, can read it too.
   caller,     // One of those holds it open, and may never write.

@@ -69,7 +69,8 @@ Error too_much_input() {
 
 Error unending_input() {
   return {Code::too_large,
-          "a submitted job's input did not end within 10 s, and the caller holds it open; give it a file"};
+          "a submitted job's input did not end within 10 s, and may be its caller's; give it a file or "
+          "/dev/null"};
 }
 
 // For an input that has ended, and that the caller may go on reading.
@@ -116,12 +117,14 @@ Result<std::string> submitted_input() {
   if (origin == InputOrigin::pipeline ||
       (origin == InputOrigin::caller && is_readable(kMillisecondsForCaller)))
     return take_whole_input(origin);
-  if (origin == InputOrigin::shared || origin == InputOrigin::hidden) {
+  if (origin != InputOrigin::inherited && origin != InputOrigin::caller) {
     fcntl(STDIN_FILENO, F_SETPIPE_SZ, kMaxDescriptorSize);
-    const bool is_meant = origin == InputOrigin::shared && is_readable(kMillisecondsForCaller);
+    const bool is_meant = origin == InputOrigin::wrapped ||
+                          (origin == InputOrigin::shared && is_readable(kMillisecondsForCaller));
     if (is_complete(type, is_meant ? kMillisecondsForWriter : kMillisecondsForCaller))
       return copy_whole_input(type);
-    if (is_meant) return fail(unending_input());
+    if (is_meant && bytes_waiting() > 0) return fail(unending_input());
+    if (is_meant) print_error("the job gets no standard input, since none came within 10 s");
   }
   if (bytes_waiting() > 0) print_error("the job gets no standard input, since that pipe may be its caller's");
   return "";

@@ -198,6 +198,20 @@ class Reports(ClusterTest):
             loop = f'seq 2 | while read n; do {wrapper} wick submit -- sh -c "echo $n; cat"; done'
             self.assertEqual(self.outputs_of_jobs(loop), ["1", "2"])
 
+    def test_a_loop_that_is_given_the_command_keeps_its_list(self):
+        loop = 'while read n; do N=$n "$@"; done'
+        for each, job in ((f"echo '{loop}' > each; seq 3 | sh each", "echo $N; cat"),
+                          (f"seq 3 | sh -c '{loop}' sh", "echo $N")):
+            self.assertEqual(self.outputs_of_jobs(f"{each} wick submit -- sh -c '{job}'"), ["1", "2", "3"])
+
+    def test_a_new_session_hides_no_pipeline(self):
+        self.assertEqual(self.outputs_of_jobs("(sleep 1; echo echo ran) | setsid wick submit sh"), ["ran"])
+
+    def test_a_wrapper_may_leave_its_own_pipe_open(self):
+        wrapper = "python3 -c 'import subprocess as s, sys; s.Popen(sys.argv[1:], stdin=s.PIPE).wait(60)'"
+        script = f"{wrapper} wick submit echo ran 2> said; [ ! -s said ]"
+        self.assertEqual(self.outputs_of_jobs(script), ["ran"])
+
     @known_bug("a pipe that reaches `wick submit` through a script cannot be told from a loop's list")
     def test_and_through_a_shell_function(self):
         self.assertEqual(self.outputs_of_jobs("f() { wick submit sh; :; }; echo echo ran | f"), ["ran"])
