@@ -6,7 +6,7 @@
 
 **Cause.** In a task that declares the output, a move makes a new draft, which counted as written afresh.
 
-**Fix.** Before the move away, which sets the task's own mark, the mount asks whether that version is outdated. The task fails if the same file ends up there.
+**Fix.** Before the move away, which sets the task's own mark, the mount asks whether that version is outdated. The task fails if the same file ends up there, unless it has written that name meanwhile. An independent check showed that builds do so, to keep the time of a file that has not changed.
 
 **Cost.** One lookup when a task first renames an old output.
 

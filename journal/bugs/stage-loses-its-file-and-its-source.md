@@ -6,7 +6,7 @@
 
 **Cause.** [The file waited for the job's outcome](cut-pipeline-publishes-half-a-file.md), and the removal did not.
 
-**Fix.** Before a stage removes or moves away another file that has bytes, the files that wait are published.
+**Fix.** Before a stage removes or moves away another file that has bytes, its own files that wait are published. At first all stages' were, and an independent check showed that `sort` then published its reader's part as it cleared up.
 
 **Option that lost.** The keeper could hold each cut pipe open, so that no stage sees an end. That would also cover stages that catch the signal, or open their file later. But a worker that saves its state at the end of its input would then be killed instead.
 

@@ -20,6 +20,7 @@ TEST(FencedLocks, GoToTheRetryAtOnce) {
       holders->push_back(run.node);
       return run.exit_after(1h);
     };
+    studio.sleep(5s);  // A new cluster's groups have yet to raise their versions.
     studio.submit(hold_one_in_each_group, {.service = true});
     studio.sleep(10s);
     ASSERT_EQ(holders->size(), 1U);

@@ -83,6 +83,16 @@ class Filters(MountTest):
     def test_a_server_that_was_given_a_word_is_not_waited_for(self):
         self.expect(b"", "echo word | perl -e '<STDIN>; select undef, undef, undef, undef' &> /dev/null &")
 
+    def test_nor_is_a_helper_that_has_never_read_its_pipe(self):
+        self.expect(b"", ": | sleep 600 &> /dev/null &")
+
+    @known_bug("a program that has read its input through stdio and has no file open passes for a helper")
+    def test_but_one_that_has_read_it_through_stdio_is(self):
+        source = STDIO.replace("stdout", 'fopen("log", "a")').replace("500000", "2000000")
+        subprocess.run(["gcc", "-o", self.a / "late", "-xc", "-"], input=source.encode(), check=True)
+        self.job("exec > /dev/null 2>&1; echo 1 > >(exec ./late -)")
+        self.assertTrue((self.a / "log").exists())
+
     def test_a_helper_that_turns_to_dev_null_is_not_waited_for(self):
         self.expect(b"", "echo word | (read word; exec sleep 99 < /dev/null) & sleep 1")
 
@@ -152,6 +162,15 @@ class Filters(MountTest):
             run.terminate()
             run.wait()
             self.assertEqual((self.a / "out").read_text(), text, last)
+
+    def test_but_not_one_that_another_stage_clears_up_beside(self):
+        for name in "out", "scratch":
+            (self.a / name).write_text("old")
+        run = self.start("(echo; sleep 600) | (trap '' TERM; cat; rm scratch) | "
+                         "(trap '' TERM; { echo half >&3; read; echo; cat; } 3> out)")
+        run.terminate()
+        run.wait()
+        self.assertEqual([each.read_text() for each in self.a.iterdir()], ["old"])
 
     def test_what_such_a_stage_syncs_or_commits_is_kept(self):
         (self.a / "stage.py").write_text("""if True:

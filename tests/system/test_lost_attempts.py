@@ -106,6 +106,11 @@ class LostAttempts(MountTest):
             shell("touch out", self.a)
             self.job(step, "--output=out")
 
+    def test_but_not_if_it_has_made_the_same_again_meanwhile(self):
+        shell("echo same > out", self.a)
+        self.job("mv out bak; echo same > out; cmp out bak; mv bak out; [ $WICK_ATTEMPT = 2 ]",
+                 "--output=out", "--retries=1")
+
     def test_a_commands_success_clears_only_its_own_mark(self):
         script = "echo $WHO >> log; touch $WHO; [ -e go ]"
         for who in "ab":

@@ -74,6 +74,14 @@ class RetriedLogs(MountTest):
                 shell("rm -rf ./*; touch todo", self.a)
                 self.retried(f"echo head >> log; {MANY}; {step}; [ $WICK_ATTEMPT = 2 ]", 125)
 
+    def test_even_one_that_has_no_time(self):
+        more = MANY.replace("60", "61 120")
+        for step in (f"[ ! -e todo ] || {{ {FIRST}; rm tiles/*; rm todo; }}",
+                     f"ls stamps | grep -q new || {{ {FIRST}; {more}; touch stamps/new; }}"):
+            with self.subTest(step):
+                shell(f"rm -rf ./*; {MANY}; mkdir stamps; touch todo", self.a)
+                self.retried(f"{step}; echo second >> log; [ $WICK_ATTEMPT = 2 ]", 125)
+
     def test_and_if_the_trails_of_other_frames_have_left_no_room(self):
         many = "touch $(seq -f %0200g-{frame} 36)"
         self.job(f"{FIRST}; {many}; exit 1", "--output=log", "--frames=1-33", status=1)

@@ -21,10 +21,8 @@ bool may_end_of(const std::string& status, int signal) {
   return !has_signal(status, "SigIgn", signal) && !(signal == SIGHUP && has_signal(status, "SigCgt", signal));
 }
 
-struct Stages {
-  std::set<pid_t> all;
-  std::set<pid_t> misled;  // Those that may take the end of their input for the end of their work.
-};
+// Each process, with all that have the same input.
+using Stages = std::map<pid_t, std::vector<pid_t>>;
 
 // The processes whose standard input is a pipe from one that the signal may end, or from another of these.
 Stages later_stages(const ProcFolder& proc, int signal) {
@@ -44,20 +42,21 @@ Stages later_stages(const ProcFolder& proc, int signal) {
       if (!only_reads) fed[process].push_back(file);
     }
   }
-  std::set<pid_t> stages;
+  Stages stages;
   for (size_t next = 0; next < ending.size(); ++next) {
     for (const std::string& pipe : fed[ending[next]]) {
       for (const pid_t reader : readers[pipe]) {
-        if (stages.insert(reader).second) ending.push_back(reader);
+        if (stages.emplace(reader, readers[pipe]).second) ending.push_back(reader);
       }
     }
   }
-  const std::set<pid_t> all = stages;
   // A loop's `gzip FILE` has only inherited the pipe, and will remove its source.
-  std::erase_if(stages, [&](pid_t each) { return file_readers.contains(each); });
+  std::erase_if(stages, [&](const auto& each) { return file_readers.contains(each.first); });
   // One that catches the signal knows of it, and may be finishing its last item.
-  std::erase_if(stages, [&](pid_t each) { return has_signal(proc.read(each, "status"), "SigCgt", signal); });
-  return {all, stages};
+  std::erase_if(stages, [&](const auto& each) {
+    return has_signal(proc.read(each.first, "status"), "SigCgt", signal);
+  });
+  return stages;
 }
 
 // A file that is read and written in place, such as a database, is no stream's copy.
@@ -74,28 +73,34 @@ void CutPipelines::before_signal(int signal) {
   const auto proc = tree_.processes.folder();
   const bool are_known = run_detached(tree_.loop, tree_.loop.now() + kPatienceWithProc,
                                       [=] { *stages = later_stages(*proc, signal); });
-  if (are_known) stages_.merge(stages->all);
-  const auto is_misled = [&](pid_t writer) { return !are_known || stages->misled.contains(writer); };
+  const auto is_misled = [&](pid_t writer) { return !are_known || stages->contains(writer); };
   for (const InodeRef& file : tree_.drafts.open_files()) {
     if (!file->writing || !may_be_cut(*file->writing, is_misled)) continue;
-    if (!std::exchange(file->writing->undecided, true)) files_.push_back(file);
+    file->writing->undecided = true;
+    std::set<pid_t>& stage = files_[file];
     for (const pid_t writer : file->writing->writers.processes()) {
-      if (is_misled(writer)) stages_.insert(writer);
+      if (!is_misled(writer)) continue;
+      stage.insert(writer);
+      if (are_known) stage.insert(stages->at(writer).begin(), stages->at(writer).end());
     }
   }
 }
 
 void CutPipelines::before_removal(const Place& place, pid_t thread) {
   const auto may_be_source = [&](const InodeRef& each) {
-    return each->is(EntryKind::file) && each->entry.size > 0 && std::ranges::count(files_, each) == 0;
+    return each->is(EntryKind::file) && each->entry.size > 0 && !files_.contains(each);
   };
-  if (files_.empty() ||
-      std::ranges::none_of(tree_.inodes.at_name(*place.parent, place.name), may_be_source) ||
-      !tree_.processes.is_or_descends_from(tree_.processes.process_of(thread),
-                                           [&](pid_t each) { return stages_.contains(each); }))
+  if (files_.empty() || std::ranges::none_of(tree_.inodes.at_name(*place.parent, place.name), may_be_source))
     return;
-  tree_.drafts.wait_for_closes();
-  for (const InodeRef& file : std::exchange(files_, {})) {
+  std::vector<InodeRef> own;
+  for (const auto& [file, stage] : files_) {
+    if (tree_.processes.is_or_descends_from(tree_.processes.process_of(thread),
+                                            [&](pid_t each) { return stage.contains(each); }))
+      own.push_back(file);
+  }
+  if (!own.empty()) tree_.drafts.wait_for_closes();
+  for (const InodeRef& file : own) {
+    files_.erase(file);
     const auto turn = take_turn(tree_.loop, *file);
     if (!file->writing) continue;
     file->writing->undecided = false;

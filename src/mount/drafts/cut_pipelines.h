@@ -6,6 +6,7 @@
 // that goes on to remove another file's bytes may be removing its source, so its files then stand too.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "mount/fuse/inodes.h"
@@ -25,8 +26,8 @@ class CutPipelines {
 
  private:
   Tree& tree_;
-  std::set<pid_t> stages_;
-  std::vector<InodeRef> files_;  // Those that wait for the outcome.
+  // The files that wait for the outcome, each with the processes that had the same input as its writers.
+  std::map<InodeRef, std::set<pid_t>> files_;
 };
 
 }  // namespace wick::mount

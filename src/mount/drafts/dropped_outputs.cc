@@ -52,6 +52,10 @@ void DroppedOutputs::note(const Place& output, bool has_old_version, bool now) {
   known.place = output;
   known.has_old_version |= has_old_version;
   known.changed |= now;
+  // A task may make its output afresh, and then keep the old file because that is the same.
+  const InodeRef draft =
+      known.outdated_file != 0 ? tree_.inodes.unpublished(*output.parent, output.name) : nullptr;
+  if (draft && draft->writing->draft && draft->entry.size > 0) known.outdated_file = 0;
 }
 
 bool DroppedOutputs::has_changed(const Output& output) const {

@@ -15,6 +15,7 @@ constexpr size_t kMostPathBytes = 8 << 10;
 // A trail may be an attempt's last, so it covers this much of the time to come.
 constexpr int64_t kTimeAhead = Duration(2s).count();
 constexpr int64_t kClockError = Duration(50ms).count();
+constexpr const char* kTooMany = "more files than could be recorded";
 
 uint64_t digest_of(const PlaceKey& key) {
   return XXH3_64bits_withSeed(key.second.data(), key.second.size(), key.first);
@@ -45,7 +46,11 @@ void Stamps::looked_up(const Place& place, const Inode* found, pid_t thread) {
   const bool exists = found != nullptr;
   if (use == nullptr || use->is_changed || (use->look && use->look->found == exists)) return;
   use->look = Look{thread, exists, ++clock_};
-  if (!exists || !sees_every_look_ || tree_.outputs.covers(place)) return;
+  if (!sees_every_look_ || tree_.outputs.covers(place)) return;
+  if (!exists) {
+    use->look->missed_in = place.key().first;
+    return;
+  }
   use->look->name = place.name;
   use->look->changed = found->entry.changed;
 }
@@ -107,6 +112,7 @@ void Stamps::note_change(const Place& place) {
     });
   }
   const bool fits = bytes <= kMostPathBytes;
+  if (!fits) note_crowded(place.parent, existed);
   const int64_t now = tree_.committer.wall_time();
   if (!fits && std::exchange(has_more_, true) && now + kTimeAhead / 2 < ends_by_) return;
   ++edition_;
@@ -120,12 +126,25 @@ void Stamps::note_change(const Place& place) {
   left_.try_emplace(place.key(), place, std::move(stamp), is_early);
 }
 
+void Stamps::note_crowded(const InodeRef& folder, bool existed) {
+  const std::string path =
+      crowded_bytes_ > kMostPathBytes ? "" : (std::filesystem::path(Place{folder, ""}.path()) / "").native();
+  if (!crowded_.emplace(path, existed).second) return;
+  crowded_bytes_ += path.size();
+  ++edition_;
+}
+
 void Stamps::end() { ends_by_ = tree_.committer.wall_time() + kClockError; }
 
 proto::Trail Stamps::trail() const {
   proto::Trail trail;
   for (const Left& left : left_ | std::views::values) {
     if (!tree_.outputs.covers(left.place) && !is_preparation(left)) *trail.add_stamps() = left.stamp;
+  }
+  for (const auto& [path, existed] : crowded_) {
+    proto::Trail::Stamp& stamp = *trail.add_stamps();
+    stamp.set_path(path);
+    stamp.set_existed(existed);
   }
   trail.set_has_more(has_more_);
   trail.set_count(count_);
@@ -149,6 +168,18 @@ Result<bool> Stamps::trusts(const proto::Trail::Stamp& stamp) {
   return exists != stamp.existed() && known({folder->object, ""}).look;
 }
 
+// Neither a listing nor a missing name has a time.
+Result<bool> Stamps::has_searched(const proto::Trail::Stamp& crowded) {
+  if (crowded.path().empty()) return true;
+  const auto folder = WICK_TRY(tree_.outputs.folder_at(std::filesystem::path(crowded.path()).parent_path()));
+  if (!folder) return false;
+  const auto is_miss = [&](const Use& use) {
+    return use.look && use.look->missed_in == folder->object && !use.is_changed;
+  };
+  return known({folder->object, ""}).look ||
+         (crowded.existed() && std::ranges::any_of(uses_ | std::views::values, is_miss));
+}
+
 std::optional<std::string> Stamps::find_unrecorded(const proto::Trail& earlier) const {
   if (!earlier.has_more() || count_ >= earlier.count()) return std::nullopt;
   for (const Use& use : uses_ | std::views::values) {
@@ -157,13 +188,18 @@ std::optional<std::string> Stamps::find_unrecorded(const proto::Trail& earlier) 
       return quoted_name(use.look->name);
   }
   if ((!sees_every_look_ || has_missed_uses_) && std::cmp_less(count_, earlier.stamps_size()))
-    return "more files than could be recorded";
+    return kTooMany;
   return std::nullopt;
 }
 
 Result<std::optional<std::string>> Stamps::find_trusted(const proto::Trail& earlier) {
   for (const proto::Trail::Stamp& stamp : earlier.stamps()) {
-    if (WICK_TRY(trusts(stamp))) return quoted_name(stamp.path());
+    if (std::filesystem::path(stamp.path()).has_filename()) {
+      if (WICK_TRY(trusts(stamp))) return quoted_name(stamp.path());
+    } else if (std::cmp_less(count_, earlier.stamps_size()) && count_ < earlier.count() &&
+               WICK_TRY(has_searched(stamp))) {
+      return kTooMany;
+    }
   }
   return find_unrecorded(earlier);
 }

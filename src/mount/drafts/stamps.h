@@ -5,7 +5,8 @@
 // on to change it, as `>`, `cp` and `rm` do, nor if that is a folder in which it writes or a file that it
 // locks.
 //
-// A trail has room for only so many paths. The other stamps are known by the time in which they were changed.
+// A trail has room for only so many paths. The other stamps are known by the time in which they were changed,
+// or else by their folders.
 // Others may have changed names then too, so those count only if the later attempt has changed fewer names.
 #pragma once
 
@@ -52,6 +53,7 @@ class Stamps {
     pid_t thread = 0;
     bool found = false;
     uint64_t at = 0;
+    uint64_t missed_in = 0;  // The folder, if the name was not there and is no output.
     // Only a retry keeps these two, of what it has found.
     std::string name = {};
     int64_t changed = 0;
@@ -75,6 +77,8 @@ class Stamps {
   Use* use_of(const Inode& inode);
   Use known(const PlaceKey& key) const;
   Result<bool> trusts(const proto::Trail::Stamp& stamp);
+  void note_crowded(const InodeRef& folder, bool existed);
+  Result<bool> has_searched(const proto::Trail::Stamp& crowded);
   std::optional<std::string> find_unrecorded(const proto::Trail& earlier) const;
 
   Tree& tree_;
@@ -86,6 +90,9 @@ class Stamps {
   std::map<PlaceKey, Left> left_;
   // For new names, and for those that existed. A removed name has no time, so it must not be crowded out.
   std::array<size_t, 2> left_bytes_ = {};
+  // The folders of the stamps that did not fit, and whether those existed. An empty path stands for any.
+  std::set<std::pair<std::string, bool>> crowded_;
+  size_t crowded_bytes_ = 0;
   bool has_more_ = false;
   size_t count_ = 0;
   size_t edition_ = 0;

@@ -161,7 +161,7 @@ class Census {
         if (!given().was_given_any(orphan)) continue;
         // A shell's loop may open its file for each line.
         if (!processes_.at(orphan).is_only_forked) {
-          found.emptied.insert(group.begin(), group.end());
+          if (given().was_seen_reading(orphan)) found.emptied.insert(group.begin(), group.end());
           continue;
         }
       }
