@@ -95,29 +95,46 @@ TEST_F(Leaders, AServerWithoutAMajorityNamesNobody) {
   });
 }
 
+using NewLeader = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, NewLeader, testing::ValuesIn(seeds(6)));
+
 // Most of twelve servers are not members of the group, and any of them may be the one that is asked.
-TEST(NewLeader, IsReachedWithinAFewRoundTripsOfItsElection) {
-  SimCluster cluster(1, {.servers = 12, .workstations = 12});
+TEST_P(NewLeader, IsReachedWithinAFewRoundTripsOfItsElection) {
+  SimCluster cluster(GetParam(), {.servers = 12, .workstations = 12});
   cluster.run([&] {
     cluster.world().network().delay = 500us;
     const auto call = [](Client& client) {
       EXPECT_OK(object::info(client.session.kernel(), client.login.run_pass, client.deadline()));
     };
-    for (const std::string& name : cluster.names(Role::workstation)) cluster.on(name, call);
+    // One that asked the dead server who leads would first have to wait out its silence.
+    std::vector<std::string> others = cluster.names(Role::server);
+    std::erase(others, cluster.leader(kLocateGroup));
+    for (size_t count = 0; const std::string& name : cluster.names(Role::workstation)) {
+      cluster.on(name, [&](Client& client) {
+        client.session.kernel().hint(cluster.address().port,
+                                     cluster.config(others[count++ % others.size()]).address);
+        must(client.session.locator().refresh(client.deadline()));
+        call(client);
+      });
+    }
     cluster.kill(cluster.leader(kLocateGroup));
     Threads callers(cluster.loop());
     for (const std::string& name : cluster.names(Role::workstation))
       callers.spawn([&, name] { cluster.on(name, call); });
-    while (cluster.leader_now(kLocateGroup).empty()) cluster.loop().sleep_for(100us);
+    // The first callers come before the winner has its lease, so the count starts at its election.
+    const auto has_won = [&](const std::string& name) {
+      return cluster.server(name)->context().replicas.status(kLocateGroup).leader == cluster.config(name).id;
+    };
+    while (std::ranges::none_of(others, has_won)) cluster.loop().sleep_for(100us);
     // The answers themselves wait until the old leader's cache leases have run out.
     const int64_t& channels =
-        cluster.machine(cluster.leader(kLocateGroup)).loop().counter("kernel_server_channels");
+        cluster.machine(*std::ranges::find_if(others, has_won)).loop().counter("kernel_server_channels");
     const int64_t before = channels;
+    while (cluster.leader_now(kLocateGroup).empty()) cluster.loop().sleep_for(100us);
     cluster.loop().sleep_for(5ms);
     const int64_t soon_after = channels;
     callers.join();
-    // A few had a channel to it already, or asked the dead server first.
-    EXPECT_GE(soon_after - before, 9);
+    EXPECT_GE(soon_after - before, 12);
   });
 }
 

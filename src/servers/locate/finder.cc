@@ -81,6 +81,8 @@ proto::ClusterMap Finder::with_leaders(proto::ClusterMap map) const {
 // A leader that handed over tells its callers where to go, so that is not worth an answer to every session.
 void Finder::note_leader(GroupId group, ServerId leader) {
   elected_[group] = context_.loop().now();
+  // The questions that this settles must not get the last look's answer.
+  look_at_leaders();
   leaders_changed_.notify_all();
   const ServerId previous = std::exchange(last_leaders_[group], leader);
   if (previous == leader) return;
