@@ -369,6 +369,13 @@ for turn in range(1, 16):
     def test_a_killed_seal_leaves_nothing(self):
         self.assertEqual(self.names_after_stopping_a_seal(signal.SIGKILL), ["kit"])
 
+    def test_a_seal_spares_the_unfinished_copy_of_an_earlier_release(self):
+        cluster = self.new_cluster().up()
+        for path in ("/kit", "/.sealing-0123456789abcdef/part", "/.sealing-fedcba9876543210/part"):
+            cluster.run("mkdir", "-p", path)
+        cluster.run("seal", "/kit", "/copy")
+        self.assertEqual(cluster.text("ls", "/").count(".sealing-"), 2)
+
     def test_a_failed_get_leaves_the_file_behind_a_symlink(self):
         cluster = self.new_cluster().up()
         w = wick.connect(dir=cluster.dir)

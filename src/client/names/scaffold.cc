@@ -11,8 +11,13 @@ namespace {
 constexpr int kRemovals = 3;
 constexpr std::string_view kPrefix = ".sealing-";
 constexpr size_t kDigits = 16;
+// Builders of 0.3.0 give no sign of life, and all their digits are random.
+constexpr std::string_view kPrefixWithSign = ".sealing-5ea1ed";
 
-std::string scaffold_name(uint64_t number) { return fmt::format("{}{:0{}x}", kPrefix, number, kDigits); }
+std::string scaffold_name(uint64_t number) {
+  return fmt::format("{}{:0{}x}", kPrefix, number, kDigits)
+      .replace(0, kPrefixWithSign.size(), kPrefixWithSign);
+}
 
 Target sign_of_life_for(const Target& copy) { return {copy.start, {copy.names.back() + ".live"}}; }
 
@@ -31,8 +36,8 @@ Scaffold::Scaffold(const Client& client, const Capability& parent, std::string f
 // A copy is renamed before it is emptied, so that a builder who was only paused cannot name what is left of
 // it.
 Result<void> Scaffold::remove_copies_of_the_dead() {
-  for (const Entry& entry : WICK_TRY(names_.list_page(place_.start, kPrefix))) {
-    if (!is_scaffold(entry)) continue;
+  for (const Entry& entry : WICK_TRY(names_.list_page(place_.start, kPrefixWithSign))) {
+    if (!is_scaffold(entry) || !entry.name.starts_with(kPrefixWithSign)) continue;
     const Target copy = Target{place_.start}.child(entry.name);
     const auto is_dead = names_.reserve(sign_of_life_for(copy));
     if (!is_dead) continue;
