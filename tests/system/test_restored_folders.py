@@ -1,6 +1,8 @@
 """Every server's whole folder is restored from a backup, on machines that remember nothing."""
 
+import os
 import subprocess
+import unittest
 
 from cluster import Cluster, ClusterTest, eventually
 from old_disks import forget_memory
@@ -50,6 +52,27 @@ class RestoredFolders(ClusterTest):
     def test_so_do_those_of_a_restore_that_goes_by_content(self) -> None:
         self.assert_waits(self.restore('rm -r "$1"/nodes/s?/data/replica/store; cd "$0"; find -type f | '
                                        'while read f; do cmp -s $f "$1"/$f || cp --parents $f "$1"; done'))
+
+    def test_new_modes_and_hard_links_make_no_copy(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "/kept")
+        cluster.run("down")
+        subprocess.run(["chmod", "-R", "u+r", cluster.dir], check=True)
+        subprocess.run(["cp", "-al", cluster.dir, cluster.root / "links"], check=True)
+        forget_memory(cluster)
+        cluster.run("up")
+        self.assertEqual(cluster.text("ls", "/"), "kept")
+
+    @unittest.skipUnless(os.geteuid() == 0, "it traces the servers")
+    def test_nor_does_a_kill_while_the_data_is_being_stamped(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "/kept")
+        for pid in [cluster.nodes()[name]["pid"] for name in FOUNDERS]:
+            subprocess.run(["strace", "-f", "-e", "inject=utimensat:error=EIO:signal=KILL", "-e", "utimensat",
+                            "-p", str(pid)], check=True, capture_output=True, timeout=120)
+        forget_memory(cluster)
+        cluster.run("up")
+        self.assertEqual(cluster.text("ls", "/"), "kept")
 
     def test_the_latest_data_may_move_to_another_disk_of_the_same_machine(self) -> None:
         cluster = self.new_cluster().up()
