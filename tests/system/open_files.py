@@ -437,9 +437,31 @@ class OpenFilesCases(MountTest):
     def test_a_draft_is_kept_above_a_folder_that_has_been_revoked(self):
         shell("mkdir d", self.b)
         self.do("|f = open('d/f', 'wb', 0); f.write(b'work')")
-        self.cluster.run("cap", "revoke", f"{self.name}/d")
+        self.cluster.run("cap", "revoke", self.cluster.text("cap", "show", f"{self.name}/d"))
         self.check_refused("|f.close()", "EACCES")
         self.check_kept("f", "work")
+
+    def revoke_by_name(self):
+        for folder in ("d", "d/e"):
+            self.cluster.run("cap", "revoke", f"{self.name}/{folder}")
+
+    def test_open_files_outlast_a_revocation_by_a_name_in_reach(self):
+        shell("mkdir -p d/e; cd d/e; printf old > log; printf old > edit; printf old > again", self.b)
+        for name, mode, text in (("new", "wb", "N"), ("log", "ab", "oldN"), ("edit", "r+b", "Nld"),
+                                 ("again", "wb", "N")):
+            self.do(f"|f = open('d/e/{name}', '{mode}', 0); f.write(b'N')")
+            self.revoke_by_name()
+            self.do("|f.close()")
+            self.assertEqual(self.cluster.text("cat", f"{self.name}/d/e/{name}"), text)
+
+    def test_so_does_the_present_folder(self):
+        shell("mkdir -p d/e; printf old > d/e/f", self.b)
+        self.do("os.chdir('d/e'); here = os.getcwd()")
+        for line in ("assert os.listdir() == ['f']", "assert open('f').read() == 'old'", "os.mkdir('made')",
+                     "os.rename('f', 'made/f')", "sh('echo new > g')", "os.stat(here); os.getcwd()"):
+            self.revoke_by_name()
+            self.do(line)
+        self.assertEqual(self.cluster.text("ls", f"{self.name}/d/e").split(), ["g", "made"])
 
     def test_an_edit_is_kept_if_its_file_lives_on_under_a_name_from_another_machine(self):
         shell("printf old > f", self.b)

@@ -45,6 +45,11 @@ class PendingVersion {
   // so, the servers name the version before that change.
   void go_first_if(std::function<bool()> is_closed) { is_closed_ = std::move(is_closed); }
 
+  // The directory may have been revoked since this began.
+  void renew_capability(const Capability& directory) {
+    if (directory.same_object(directory_) && directory.rights == directory_.rights) directory_ = directory;
+  }
+
   // Checks the options' conditions now, and takes the place of what was saved before. The version of a
   // file that `is_still_open` lapses, as after `note_outlived_close`.
   Result<File> save(const Upload& upload, const NameOptions& options, bool is_still_open = false);

@@ -5,6 +5,7 @@
 #include "mount/drafts/footing.h"
 #include "mount/drafts/others_lines.h"
 #include "mount/drafts/right_of_way.h"
+#include "mount/fuse/revoked_folders.h"
 #include "protocol/retry.h"
 
 namespace wick::mount {
@@ -131,7 +132,7 @@ Result<void> Publisher::publish_queued(Inode& inode) {
   const auto operation = while_lock_holds(client_, inode);
   // An older pending version must not be named after this one.
   if (!inode.writing->is(DraftState::pending)) WICK_TRY(withdraw_pending(inode));
-  WICK_TRY(save(inode));
+  WICK_TRY(past_revocations(client_, inode.parent, [&] { return save(inode); }));
   published(inode);
   return {};
 }
@@ -247,7 +248,10 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
     // refused.
     if (options.rewrite && options.rewrite->yields && !isolated)
       options.rewrite->goes_first = writing.is_edited() && !writing.edits && inode.entry.size > 0;
-    writing.draft->saved_as(WICK_TRY(writing.pending_version->save(upload, options, is_still_open)));
+    writing.draft->saved_as(WICK_TRY(past_revocations(client_, inode.parent, [&] {
+      writing.pending_version->renew_capability(inode.parent->entry.capability);
+      return writing.pending_version->save(upload, options, is_still_open);
+    })));
     writing.become(DraftState::pending);
     return {};
   };
@@ -428,6 +432,7 @@ Result<Entry> Publisher::name(Inode& inode, NameOptions& options) {
       return writing.closing && is_outage(error) && loop.now() < give_up;
     };
     const auto publish = [&] {
+      writing.pending_version->renew_capability(inode.parent->entry.capability);
       return committer_.publish(*writing.pending_version, inode.target(), options);
     };
     stamp_if_open();

@@ -19,6 +19,7 @@
 #include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
+#include "mount/fuse/revoked_folders.h"
 #include "mount/locks/confirmation.h"
 #include "mount/locks/refresh.h"
 #include "protocol/saving.h"
@@ -117,14 +118,28 @@ void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   start_even_if_fenced(raw, until_fenced, std::forward<Arguments>(arguments)...);
 }
 
+InodeRef folder_of(const auto& /*other*/) { return nullptr; }
+InodeRef folder_of(const Place& place) { return place.parent; }
+InodeRef folder_of(const InodeRef& inode) { return inode->directory ? inode : inode->parent; }
+
+// As `past_revocations`, for all the folders of a request.
+Result<void> in_folders_of(Tree& /*tree*/, const auto& attempt) { return attempt(); }
+Result<void> in_folders_of(Tree& tree, const auto& attempt, const auto& first, const auto&... rest) {
+  return past_revocations(tree.client, folder_of(first),
+                          [&] { return in_folders_of(tree, attempt, rest...); });
+}
+
 // As `start`, for a request about an inode that a path may have reached by `..`.
 template <typename Operation, typename... Arguments>
 void start_on_path(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto checked = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const InodeRef& inode,
                                                                         const auto&... rest) -> Result<void> {
-    if (WICK_TRY(came_by_outdated_dots(tree, request.thread(), *inode))) return request.refuse(ESTALE);
-    return operation(tree, request, inode, rest...);
+    const auto attempt = [&]() -> Result<void> {
+      if (WICK_TRY(came_by_outdated_dots(tree, request.thread(), *inode))) return request.refuse(ESTALE);
+      return operation(tree, request, inode, rest...);
+    };
+    return in_folders_of(tree, attempt, inode);
   };
   start(raw, checked, std::forward<Arguments>(arguments)...);
 }
@@ -169,8 +184,11 @@ void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... argument
                                                                         const auto&... rest) -> Result<void> {
     if (!tree.locks.admits_change(request.thread())) return request.refuse(EIO);
     (note_changer(tree, request.thread(), rest), ...);
-    WICK_TRY(before_change(tree, rest...));
-    return operation(tree, request, rest...);
+    const auto attempt = [&]() -> Result<void> {
+      WICK_TRY(before_change(tree, rest...));
+      return operation(tree, request, rest...);
+    };
+    return in_folders_of(tree, attempt, rest...);
   };
   start(raw, guarded, std::forward<Arguments>(arguments)...);
 }

@@ -15,8 +15,8 @@ constexpr size_t kMostOwnNumbers = 65536;
 
 bool same_version(const Inode& inode, const Entry& entry) {
   if (inode.superseded || inode.entry.kind != entry.kind) return false;
-  if (!(inode.entry.capability == entry.capability)) return false;
-  return inode.is(EntryKind::directory) || inode.entry.version == entry.version;
+  if (inode.is(EntryKind::directory)) return is_same_folder(inode.entry, entry);
+  return inode.entry.capability == entry.capability && inode.entry.version == entry.version;
 }
 
 // Whether the entry has the inode's bytes, whatever has become of its mode and time.

@@ -39,6 +39,11 @@ inline bool is_counted(const Entry& entry) { return entry.links > 1 && entry.lin
 // Earlier releases set the top bit of a count that could not fall.
 inline uint32_t stored_count(const Entry& entry) { return std::max(entry.links & INT32_MAX, 1U); }
 
+// Whether they give the same rights to one directory, though it may have been revoked in between.
+inline bool is_same_folder(const Entry& one, const Entry& other) {
+  return one.capability.same_object(other.capability) && one.capability.rights == other.capability.rights;
+}
+
 struct Directory {
   std::multimap<std::string, Inode*, std::less<>> children;  // At each name, the newest comes last.
   // When this mount last made, moved or removed a name here without the servers, and their time then.

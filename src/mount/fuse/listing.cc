@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "mount/fuse/revoked_folders.h"
 #include "preload/index_layout.h"
 
 namespace wick::mount {
@@ -80,7 +81,9 @@ Result<void> Listing::fetch_page(Tree& tree) {
       tree.inodes.directories(directory.port, directory.object).size() > 1)
     tree.drafts.wait_for_closes();
   auto page = WICK_TRY(tree.read([&](const Client& client) {
-    return tree.committer.list_page(client, directory_->entry.capability, after_, began_);
+    return past_revocations(client, directory_, [&] {
+      return tree.committer.list_page(client, directory_->entry.capability, after_, began_);
+    });
   }));
   tree.inputs.saw_entries(*directory_, page.value);
   add_drafts();

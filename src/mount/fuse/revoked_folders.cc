@@ -1,0 +1,17 @@
+#include "mount/fuse/revoked_folders.h"
+
+#include <ranges>
+
+namespace wick::mount {
+
+void follow_revocations(const Client& client, const InodeRef& folder) {
+  std::vector<InodeRef> chain;
+  for (InodeRef each = folder; each->parent; each = each->parent) chain.push_back(each);
+  for (const InodeRef& each : chain | std::views::reverse) {
+    if (!each->parent) continue;
+    const Result<Entry> found = Names(client).lookup(each->target());
+    if (found && is_same_folder(each->entry, *found)) each->entry.capability = found->capability;
+  }
+}
+
+}  // namespace wick::mount
