@@ -65,13 +65,53 @@ class RenewedLogins(ClusterTest):
         self.assertIn(b"not been revoked", self.cluster.run("user", "renew", "ivy").stderr)
         self.cluster.run("ls", env=joe)
 
-    @known_bug("a capability that was noted below a revoked directory goes on working")
     def test_what_a_thief_has_noted_below_the_root_ends(self) -> None:
         _, leaked = self.add("kim")
         self.cluster.run("mkdir", "/shots", env=leaked)
         noted = self.cluster.text("cap", "show", "/shots", env=leaked)
         self.cluster.run("user", "renew", "kim")
         self.cluster.error("ls", noted)
+
+    def test_so_do_its_links_and_the_users_own_go_on(self) -> None:
+        cluster = self.cluster
+        (lee, leaked), (thief, _) = self.add("lee"), self.add("thief")
+        for folder in ("/a/b/c", "/a/taken/below", "/ended", "/z"):
+            cluster.run("mkdir", "-p", folder, env=lee)
+        cluster.run("put", "-", "/a/b/c/work", input=b"kept", env=lee)
+        cluster.run("seal", "/a/b", "/sealed", env=lee)
+        cluster.run("mkdir", "/outside")
+        for target, link in (("/a/b/c", "/z/deep"), ("/", "/z/top"), ("/ended", "/z/dead"),
+                             (cluster.text("cap", "show", "/outside"), "/z/outside")):
+            cluster.run("ln", target, link, env=lee)
+        cluster.run("cap", "revoke", "/ended", env=lee)
+        cluster.run("ln", cluster.text("cap", "show", "/a/b/c", env=leaked), "/loot", env=thief)
+        taken = cluster.text("cap", "revoke", cluster.text("cap", "show", "/a/taken", env=leaked), env=leaked)
+        below = cluster.text("cap", "show", f"{taken}/below", env=thief)
+        cluster.run("user", "renew", "lee")
+        for target in ("/loot", taken, below):
+            self.assertIn("revoked", cluster.error("ls", target, env=thief))
+        for folder in ("/a/b/c", "/z/deep", "/z/top/a/b/c", "/sealed/c"):
+            self.assertEqual(cluster.text("cat", f"{folder}/work", env=lee), "kept")
+        for folder in ("/a/taken/below", "/z/outside"):
+            cluster.run("ls", folder, env=lee)
+        cluster.error("ls", "/z/dead", env=lee)
+        cluster.run("ls", "/outside")
+
+    def test_another_users_root_below_it_is_spared(self) -> None:
+        self.add("max")
+        ned, _ = self.add("ned")
+        cluster = self.cluster
+        cluster.run("mv", "/users/ned", "/users/max/ned")
+        cluster.run("user", "renew", "max")
+        cluster.run("mkdir", "/made", env=ned)
+
+    @known_bug("a file's capability that was noted below a renewed root goes on working")
+    def test_a_file_that_a_thief_has_noted_ends_too(self) -> None:
+        _, leaked = self.add("oli")
+        self.cluster.run("put", "-", "/work", env=leaked)
+        noted = self.cluster.text("cap", "show", "/work", env=leaked)
+        self.cluster.run("user", "renew", "oli")
+        self.cluster.error("cat", noted)
 
     def test_revoking_the_new_run_pass_still_ends_them(self) -> None:
         cluster = self.cluster
