@@ -82,6 +82,24 @@ class CopiedCluster : public testing::TestWithParam<uint64_t> {
     });
   }
 
+  void expect_visitor_refused_alone(const std::function<void()>& during_visit = [] {}) {
+    Loop& loop = cluster_.loop();
+    const SessionOptions options{.pass = cluster_.login().file_pass};
+    const auto trial =
+        must(Session::open(loop, {cluster_.address().port, {{copies_[0]->ip(), udp_port()}}}, options));
+    const Capability root = cluster_.login().root;
+    EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
+    // A point has the time at which it was first given, so the next must follow a new entry.
+    loop.sleep_for(2s);
+    during_visit();
+    EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
+    loop.sleep_for(2s);
+    const auto back = must(Session::open(loop, cluster_.address(), options));
+    back->locator().points().inherit(kFirstNameGroup, *trial->locator().points().all()[kFirstNameGroup]);
+    EXPECT_CODE(object::info(back->kernel(), root, loop.now() + 5s), Code::unavailable);
+    expect_client_with_the_original();
+  }
+
   uint16_t udp_port() { return cluster_.config("s0").address.udp_port; }
 
   SimCluster cluster_{GetParam()};
@@ -192,18 +210,21 @@ TEST_P(CopiedCluster, AClientThatHasBeenToTheCopyIsRefusedAndStopsNobodyElse) {
   run([&] {
     cut_copies_off_from_the_servers();
     start_copies();
-    Loop& loop = cluster_.loop();
-    loop.sleep_for(5s);
-    const SessionOptions options{.pass = cluster_.login().file_pass};
-    const auto trial =
-        must(Session::open(loop, {cluster_.address().port, {{copies_[0]->ip(), udp_port()}}}, options));
-    const Capability root = cluster_.login().root;
-    EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
-    const auto back = must(Session::open(loop, cluster_.address(), options));
-    back->locator().points().inherit(kFirstNameGroup, *trial->locator().points().all()[kFirstNameGroup]);
-    EXPECT_CODE(object::info(back->kernel(), root, loop.now() + 5s), Code::unavailable);
+    cluster_.loop().sleep_for(5s);
+    expect_visitor_refused_alone();
     EXPECT_EQ(cluster_.waiting_for(), "");
-    expect_client_with_the_original();
+  });
+}
+
+TEST_P(CopiedCluster, NorDoesOneWhoseVisitFellIntoAnElection) {
+  run([&] {
+    cut_copies_off_from_the_servers();
+    start_copies();
+    for (const std::string& name : servers_) {
+      cluster_.loop().sleep_for(15s);
+      expect_visitor_refused_alone([&] { cluster_.kill(name); });
+      cluster_.start(name);
+    }
   });
 }
 

@@ -32,6 +32,7 @@ class SlowSource final : public ReplicaService {
 
   Result<Holdings> show_holdings(Call& /*call*/, const HoldingsQuery& /*query*/) override { return {}; }
   Result<proto::Nothing> begin_era(Call& /*call*/, const Era& /*era*/) override { return {}; }
+  Result<proto::Nothing> leave_out(Call& /*call*/, const Era& /*era*/) override { return {}; }
   Result<Excused> excuse(Call& /*call*/, const Testimony& /*witness*/) override { return {}; }
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& /*cursor*/) override {
     loop_.sleep_for(delay_);

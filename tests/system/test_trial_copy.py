@@ -4,7 +4,6 @@ import os
 import re
 import shutil
 import subprocess
-import unittest
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
 from test_accepting_old_data import FOUNDERS
@@ -73,38 +72,42 @@ class TrialCopy(ClusterTest):
             self.real.run("recover", "--excuse", f"127.0.0.{host}", "--yes")
         self.assertLess(next_job() - first, 2**32 + 10)
 
-    @unittest.skipUnless(os.geteuid() == 0, "it makes a namespace")
-    def test_it_stops_nobody_else_in_a_cluster_that_ran_meanwhile_and_has_restarted_since(self) -> None:
-        self.real.run("up")
+    def visit_while_it_runs(self) -> Cluster:
+        if os.geteuid() != 0:
+            self.skipTest("it makes a namespace")
         network = subprocess.Popen(["unshare", "--net", "sh", "-c", "ip link set lo up; echo; exec cat"],
                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.addCleanup(network.communicate)
         self.addCleanup(setattr, self.trial, "prefix", [])
         network.stdout.readline()
         self.trial.prefix = ["nsenter", f"--net=/proc/{network.pid}/ns/net"]
-
-        def elections() -> int:
-            return sum(log.read_text().count(" leads ") for log in self.real.dir.glob("nodes/s?/log"))
-
-        def log_in_every_group() -> None:
-            self.real.run("user", "add", "guest")
-            self.real.run("user", "remove", "guest")
-
-        earlier = elections()
         # A group's break ends only with its first entry that has a time.
-        log_in_every_group()
+        self.log_in_every_group()
         laptop = self.visit_the_copy()
-        log_in_every_group()
-        had_break = elections() > earlier
+        self.log_in_every_group()
+        return laptop
+
+    def log_in_every_group(self) -> None:
+        self.real.run("user", "add", "guest")
+        self.real.run("user", "remove", "guest")
+
+    def assert_is_refused_alone(self, laptop: Cluster) -> None:
+        eventually(lambda: "has seen changes" in laptop.error("ls", "/", "--timeout", 2))
+        self.log_in_every_group()
+
+    def test_it_stops_nobody_else_in_a_cluster_that_ran_meanwhile_and_has_restarted_since(self) -> None:
+        self.real.run("up")
+        laptop = self.visit_while_it_runs()
         self.real.run("down")
         self.real.run("up")
         for fault in (("heal",), ("kill", "s2")):
             self.real.run("fault", *fault)
-            eventually(lambda: "has seen changes" in laptop.error("ls", "/", "--timeout", 2))
-            made = self.real.run("mkdir", f"/served-after-{fault[0]}", status=None)
-            if had_break and b"has seen changes" in made.stderr:
-                self.skipTest("expected failure: a visit during an election passes for a loss")
-            self.assertEqual(made.returncode, 0, made.stderr)
+            self.assert_is_refused_alone(laptop)
+
+    def test_nor_in_one_that_has_lacked_a_server_ever_since(self) -> None:
+        self.real.run("up")
+        self.real.run("fault", "kill", "s2")
+        self.assert_is_refused_alone(self.visit_while_it_runs())
 
     @known_bug("a machine that has been to a copy stops a cluster that was down meanwhile")
     def test_it_stops_nobody_else(self) -> None:

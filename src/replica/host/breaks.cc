@@ -21,7 +21,9 @@ void note_any_break(Transaction& transaction, Applied& applied, uint64_t term, c
   const int64_t until = command.wall_time();
   const bool in_break = applied.in_break() || term != applied.term();
   applied.set_in_break(in_break && until == 0);
-  if (until == 0 || (!in_break && Duration(until - from) < kLongestPause)) return;
+  // Servers must stop to go back, so an election counts only if its winner has started since the last entry.
+  const bool has_restarted = in_break && (command.running_since() == 0 || command.running_since() >= from);
+  if (until == 0 || (!has_restarted && Duration(until - from) < kLongestPause)) return;
   transaction.put(key_of(until) + big_endian(applied.index() + 1), big_endian(static_cast<uint64_t>(from)));
 }
 

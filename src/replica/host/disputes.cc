@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/host/breaks.h"
+#include "replica/host/eras.h"
 
 namespace wick::replica {
 namespace {
@@ -90,8 +91,10 @@ bool Disputes::may_have_lost(const Point& point) const {
   if (age < 0s) return true;
   const Instant made = host_.loop.now() - age;
   if (host_.whole_since < made) return false;
-  // One that is missing may have been recovered without these.
-  if (point.era > host_.era && !host_.peers.has_heard_all_since(made)) return true;
+  // Those that are missing may have been recovered without these.
+  uint64_t missing = 0;
+  for (const ServerId server : host_.peers.unheard_since(made)) missing |= heir_bit(server);
+  if (point.era > host_.era && (point.era & kHeirMask & ~missing) == 0) return true;
   const Semaphore::Held share = state_.share();
   Batch view = state_.view();
   bool was_served = false;

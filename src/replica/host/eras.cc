@@ -39,11 +39,13 @@ void Eras::load() {
   const std::optional<std::string> bytes = store_.get(HashedKey(kEraKey));
   if (bytes && !record.ParseFromString(*bytes)) store_.report_damage("the era's record is malformed");
   era_ = record.era();
+  ahead_ = successors_ = {record.successors().begin(), record.successors().end()};
   for (proto::ServerRecord& heir : *era_.mutable_heirs()) put_port_in_force(peers_.keys().secret(), heir);
 }
 
-void Eras::write(const Era& era) {
+void Eras::write(const Era& era, const std::set<ServerId>& successors) {
   EraRecord record;
+  record.mutable_successors()->Assign(successors.begin(), successors.end());
   *record.mutable_era() = era;
   store_.write({{std::string(kEraKey), record.SerializeAsString()}});
   store_.flush();
@@ -58,8 +60,20 @@ Result<void> Eras::begin(const Era& era) {
   return {};
 }
 
+void Eras::be_left_out(const Era& era) {
+  const Semaphore::Held turn = entering_.acquire();
+  if (era.number() <= number()) return;
+  for (const proto::ServerRecord& heir : era.heirs()) {
+    if (peers_.is_listed(heir.id())) successors_.insert(heir.id());
+  }
+  ahead_.insert(successors_.begin(), successors_.end());
+  work_.notify_all();
+  save();
+}
+
 void Eras::enter(const Era& era, bool as_heir) {
-  write(era);
+  write(era, {});
+  successors_.clear();
   era_ = era;
   began_here_ = as_heir;
   ahead_.clear();
@@ -95,6 +109,7 @@ void Eras::run() {
 }
 
 void Eras::ask(ServerId server) {
+  if (!peers_.address(server)) return;
   HoldingsQuery query;
   for (LogPosition& last : handlers_.last_positions()) *query.add_sought() = std::move(last);
   const Result<Holdings> holdings = peers_.ask_for_holdings(server, query);

@@ -21,6 +21,11 @@ inline uint64_t doubted_in(const Era& era, GroupId group) {
   return group < era.doubted_in_size() ? era.doubted_in(group) : 0;
 }
 
+// The low bits of an era's number say which servers may be its heirs, so that a point says it too.
+inline constexpr int kHeirBits = 12;
+inline constexpr uint64_t kHeirMask = (uint64_t{1} << kHeirBits) - 1;
+constexpr uint64_t heir_bit(ServerId server) { return uint64_t{1} << server % kHeirBits; }
+
 class Eras {
  public:
   struct Handlers {
@@ -31,10 +36,12 @@ class Eras {
 
   Eras(Loop& loop, SharedStore& store, Peers& peers, Handlers handlers);
 
-  // These three block, and unwind if the store is damaged.
+  // These block, and unwind if the store is damaged.
   void load();
-  void save() { write(era_); }
+  void save() { write(era_, successors_); }
   Result<void> begin(const Era& era);
+  // As if an heir had been heard in that era, but it outlasts a restart, since none may be in reach.
+  void be_left_out(const Era& era);
   [[noreturn]] void run();
 
   // Whether the sender is of this era.
@@ -57,7 +64,7 @@ class Eras {
  private:
   void ask(ServerId server);
   void enter(const Era& era, bool as_heir);
-  void write(const Era& era);
+  void write(const Era& era, const std::set<ServerId>& successors);
 
   Loop& loop_;
   SharedStore& store_;
@@ -66,8 +73,9 @@ class Eras {
 
   Era era_;  // As it is on disk.
   bool began_here_ = false;
-  std::set<ServerId> present_;  // The heirs, and those that have been heard in this era.
-  std::set<ServerId> ahead_;    // Those that have been heard in a later one.
+  std::set<ServerId> present_;     // The heirs, and those that have been heard in this era.
+  std::set<ServerId> ahead_;       // Those that have been heard in a later one.
+  std::set<ServerId> successors_;  // Those of them that are on disk.
   // What the leaders of the era `asked_era_` have been found to have, by group.
   std::map<uint32_t, Position> kept_;
   uint64_t asked_era_ = 0;

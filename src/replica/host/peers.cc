@@ -259,9 +259,12 @@ Duration Peers::absence(ServerId server) const {
   return found == peers_.end() ? Duration() : found->second.absence;
 }
 
-bool Peers::has_heard_all_since(Instant time) const {
-  return std::ranges::all_of(
-      peers_, [&](const auto& each) { return !is_listed(each.first) || each.second.heard_at > time; });
+std::vector<ServerId> Peers::unheard_since(Instant time) const {
+  std::vector<ServerId> servers;
+  for (const auto& [server, peer] : peers_) {
+    if (is_listed(server) && peer.heard_at <= time) servers.push_back(server);
+  }
+  return servers;
 }
 
 bool Peers::is_familiar(Address address) const {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/gates.h"
+
 namespace wick::replica {
 namespace {
 
@@ -95,6 +97,9 @@ void Proposals::add_heading(Command& command) {
   command.set_time(last_proposed_.count());
   command.set_wall_time(loop_.wall_time());
   if (next_version() > state_.applied().version()) command.set_version(next_version());
+  const Applied& applied = state_.applied();
+  if (is_open(Gate::breaks, applied.version()) && (applied.in_break() || applied.term() != raft_.term()))
+    command.set_running_since(command.wall_time() - (loop_.now() - started_).count());
 }
 
 void Proposals::propose_time() {

@@ -62,6 +62,7 @@ class Proposals {
   std::function<void()> advance_;
   WriteBrake brake_{retention_.usual_allowance()};
   Intake intake_ = Intake::open;
+  Instant started_ = loop_.now();
   Duration last_proposed_{};
   std::map<uint64_t, Waiter*> unapplied_;  // By log index.
   size_t unanswered_ = 0;                  // Those, and the applied ones that still wait for caches.

@@ -188,7 +188,7 @@ Result<void> RecoveryPlanner::note_doubts(RecoveryPlan& plan, std::span<const Fo
 }
 
 Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, Instant deadline) {
-  constexpr uint64_t kSpread = 1 << 20;
+  constexpr uint64_t kSpread = 1 << 26;
   if (names.empty()) return fail(Code::invalid, "name the servers that are to go on");
   const std::vector<const Found*> heirs = WICK_TRY(await_all(names, deadline));
   // Servers that have just started have not told each other yet whose disks are old.
@@ -222,7 +222,9 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
       plan.left_out.push_back({name.empty() ? fmt::format("#{}", id) : name, server.holdings.has_value()});
     }
   }
-  plan.era.set_number(latest + 1 + kernel_.loop().random_below(kSpread));
+  uint64_t number = ((latest + kernel_.loop().random_below(kSpread)) | kHeirMask) + 1;
+  for (const Found* heir : heirs) number |= heir_bit(heir->record.id());
+  plan.era.set_number(number);
   for (GroupId group = 0; group < std::min<uint32_t>(groups, kMostGroups); ++group) {
     RecoveryPlan::Group& fate = plan.groups.emplace_back(
         WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
@@ -275,11 +277,25 @@ Result<void> RecoveryPlanner::check_histories(const RecoveryPlan& plan, bool has
   return {};
 }
 
+// They may be a majority that the heirs cannot reach. One that does not answer learns of the era when it next
+// meets another server.
+void RecoveryPlanner::tell_those_left_out(const Era& era) {
+  Threads calls(kernel_.loop());
+  for (const auto& [id, server] : servers_) {
+    if (!server.holdings || std::ranges::count(era.heirs(), id, &proto::ServerRecord::id) > 0) continue;
+    calls.spawn([&, port = port_of(server.record)] {
+      std::ignore = ReplicaStub(kernel_).leave_out(pass_, era, {kernel_.loop().now() + kAnswerTime, port});
+    });
+  }
+  calls.join();
+}
+
 Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadline) {
   WICK_TRY(check_histories(plan, false, deadline));
   Loop& loop = kernel_.loop();
   Era era = plan.era;
   era.set_wall_time(loop.wall_time());
+  tell_those_left_out(era);
   const auto& heirs = era.heirs();
   WICK_TRY(parallel_for(loop, heirs.size(), heirs.size(), [&](size_t index) -> Result<void> {
     const proto::ServerRecord& heir = heirs[static_cast<int>(index)];

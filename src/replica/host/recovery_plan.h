@@ -66,6 +66,7 @@ class RecoveryPlanner {
                                          Instant deadline);
   static Result<void> note_doubts(RecoveryPlan& plan, std::span<const Found* const> heirs);
   Result<void> check_histories(const RecoveryPlan& plan, bool has_begun, Instant deadline);
+  void tell_those_left_out(const Era& era);
   Result<Holdings> ask(const proto::ServerRecord& server, const HoldingsQuery& query, Instant deadline);
 
   Kernel& kernel_;

@@ -192,6 +192,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   GroupStatus status(GroupId id) const override {
     GroupStatus status = members_.at(id)->status();
+    status.voting &= eras_.is_open();
     if (!status.member || status.voting) return status;
     if (witness_.is_copy() && members_.at(id)->raft().outdated())
       status.waiting_for += "; copied or restored files count as old until `wick recover` accepts them";
@@ -322,6 +323,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       note_group(group);
       WICK_TRY(members_[group]->found_again(eras_.heirs()));
     }
+    return proto::Nothing();
+  }
+
+  Result<proto::Nothing> leave_out(Call& /*call*/, const Era& era) override {
+    if (!running_ || !unless_damaged([&] { eras_.be_left_out(era); })) return fail(Code::busy);
     return proto::Nothing();
   }
 
