@@ -18,7 +18,7 @@ changed, the case is an open bug in the README, or the words were right. Adding 
 | Servers on snapshots serve old names | Open | [Copies of files now wait](copies-and-breaks.md) |
 | A majority stalls after a power cut, bad sectors or a visit to a copy; `mkdir` may need every group | Open | |
 | Over 5 s after most servers restart; a new seed after all servers move | Open | |
-| `incomplete` and `handler_failed` have status 1, though something ran | Right | The brief's definite error is one whose outcome is known. Both say what ran, and `incomplete` belongs to commands of several calls |
+| `incomplete` and `handler_failed` have status 1, though something ran | The code changed | A definite error is one whose outcome is known, and both say that something ran. The independent check of these verdicts found that [walks gave `incomplete` for unknown outcomes too](bugs/walk-calls-an-unknown-outcome-incomplete.md) |
 | An `idempotent` or `read_only` operation may run twice | Right | The default is at most once. Only a service's author can declare that a second run equals none |
 | A pre-empted task runs again | Right | A task is no call. The call that submitted it ran once, and the first attempt can change nothing once the second starts |
 | In an isolated job, `close` returns before the save | Right | Nothing leaves the job before its saves are done, and it fails if one does. The rule `steps` checks that |

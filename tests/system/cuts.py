@@ -24,7 +24,7 @@ try:
 except wick.OutcomeUnknown:
     sys.exit(123)
 except wick.Error as error:
-    print(json.dumps({"error": error.code}))
+    print(json.dumps({"error": error.code, "message": str(error)}))
     sys.exit(1)
 """
 
@@ -52,6 +52,8 @@ class CutTest(ClusterTest):
             trace += ["--detach-on=execve"]  # The nodes that it starts go on.
         ended = self.attempt(command, 0.5 + count / 20 if how in ("mute", "deaf") else 30, trace)
         self.assertIn(ended.returncode, (0, 1, 123, -signal.SIGKILL), ended.stderr)
+        if ended.returncode == 1:
+            self.assertNotIn(b"once or not at all", ended.stdout)
         if ended.returncode == 1 and json.loads(ended.stdout)["error"] != "incomplete":
             return "nothing"
         return "some" if ended.returncode else "all"

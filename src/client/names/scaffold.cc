@@ -97,7 +97,7 @@ Error Scaffold::abandon(Error error) {
     return {Code::version_conflict,
             "the unfinished copy was removed meanwhile, perhaps by another seal; do it again"};
   if (gone || stage_ == Stage::may_be_named) return error;
-  return {Code::incomplete,
+  return {error.code == Code::outcome_unknown ? error.code : Code::incomplete,
           fmt::format("{}; remove the unfinished copy {}", error.message, quoted_name(place_.names.back()))};
 }
 

@@ -26,7 +26,8 @@ class TreeProgress {
   // Passes on the result of one change.
   template <typename T>
   Result<T> note(Result<T> changed) {
-    begun_ |= changed || changed.error().code == Code::outcome_unknown;
+    begun_ |= changed.has_value();
+    in_doubt_ |= !changed && changed.error().code == Code::outcome_unknown;
     return changed;
   }
 
@@ -40,8 +41,10 @@ class TreeProgress {
   template <typename T>
   Result<T> conclude(Result<T> result, std::string_view state) const {
     if (result) return passed_over_ == 0 ? std::move(result) : fail(omissions());
-    if (!begun_) return result;
-    return fail(Code::incomplete, result.error().message + "; " + std::string(state));
+    if (!begun_ && !in_doubt_) return result;
+    const bool is_unknown = in_doubt_ || result.error().code == Code::outcome_unknown;
+    return fail(is_unknown ? Code::outcome_unknown : Code::incomplete,
+                result.error().message + "; " + std::string(state));
   }
 
   // The same for the change that would end the operation. If its outcome is unknown, so is the operation's.
@@ -56,6 +59,7 @@ class TreeProgress {
 
   Report report_;
   bool begun_ = false;
+  bool in_doubt_ = false;  // A change may yet take effect, so no error of the walk is definite.
   size_t passed_over_ = 0;
   Error first_;
 };
