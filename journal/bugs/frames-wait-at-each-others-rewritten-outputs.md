@@ -6,10 +6,9 @@
 
 **Cause.** Only a name with no old version had [a preview](listing-under-a-lock-lacks-outputs.md), so each `stat` waited for a task that needed the lock.
 
-**Fix.** A listed name has one too if just one task has written it, and afresh.
+**Tried and undone.** A rewritten name got a preview too. An independent check showed that `mv` and `rm` then no longer waited, and took the old version. Linux sends those by name,
+so the preview never hears of them.
 
-**Open.** Frames that read each other's bytes, or name them without a listing, still wait for each other. Showing the old version instead would let the last frame assemble a film from old ones.
+**Open.** Showing the old version instead of waiting would let the last frame assemble a film from old ones.
 
-**Cost.** One more call for a listing under a lock, in a task that has written its outputs.
-
-**Test.** `test_so_do_frames_that_have_rewritten_them` in `tests/system/test_output_order.py`, and the next.
+**Test.** `tests/system/test_output_cycles.py` is expected to fail. `test_a_read_or_move_of_a_rewritten_name_waits_after_a_listing` in `tests/system/test_output_order.py` guards the move.

@@ -6,12 +6,9 @@
 
 **Cause.** It holds what a server holds that was given a password, and a sleep counted as rest.
 
-**Fix.** For a leftover that was given a pipe, a sleep counts as work. So it has the 10 s of any working process, and the report says if it was cut off. A server that waits for requests is still killed at once.
+**Tried and undone.** For a leftover that was given a pipe, a sleep counted as work, so it had 10 s and a remark in the report. An independent check showed that an idle helper
+from `Popen(stdin=PIPE)` then held each task that long. Asking also that it had been seen reading missed C's streams, and still held a daemon that reads a password and polls.
 
-**Wrong guess.** At first it need not have been seen reading. An independent check showed that an idle helper from `Popen(stdin=PIPE)` then held each task. Reads through C's streams are not seen, so those filters stay open.
+**Open.** Until it wakes, the filter has done just what that daemon has.
 
-**Option that lost.** Taking it for a filter outright would fail each task that leaves a polling daemon so.
-
-**Cost.** Such a daemon holds its task for 10 s.
-
-**Test.** `test_so_is_a_program_that_does` in `tests/system/test_filters.py`, and the four after it.
+**Test.** `test_so_is_a_program_that_does` in `tests/system/test_filters.py` is expected to fail. The two after it guard the helpers.

@@ -10,6 +10,8 @@
 
 **Option that lost.** The keeper could hold each cut pipe open, so that no stage sees an end. That would also cover stages that catch the signal, or open their file later. But a worker that saves its state at the end of its input would then be killed instead.
 
-**Cost.** A stage whose input was cut, and which then removes a scratch file, publishes the part. So it would on a local disk.
+**Cost.** A stage whose input was cut, and which then removes an older file, publishes the part. So it would on a local disk.
+
+**Open.** A file that the job has made does not count, since it may be a scratch or pid file.
 
 **Test.** `test_so_is_a_file_whose_source_it_goes_on_to_remove` in `tests/system/test_filters.py`.

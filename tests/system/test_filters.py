@@ -72,26 +72,16 @@ class Filters(MountTest):
         self.job("exec > /dev/null 2>&1; seq 3 > >(while read x; do sleep .5; echo $x >> log; done)")
         self.assertEqual((self.a / "log").read_text(), "1\n2\n3\n")
 
+    @known_bug("a program that has read all its input and has no file open cannot be told from a server")
     def test_so_is_a_program_that_does(self):
         self.job("exec > /dev/null 2>&1; echo 1 > >(exec sh -c 'read x; sleep 2; echo $x >> log')")
         self.assertTrue((self.a / "log").exists())
-
-    def test_one_that_sleeps_on_is_reported(self):
-        done = self.job("exec > /dev/null 2>&1; echo 1 > >(exec sh -c 'read x; sleep 600; echo $x >> log')")
-        self.assertIn(b"killed", done.stderr)
 
     def test_a_server_that_was_given_a_word_is_not_waited_for(self):
         self.expect(b"", "echo word | perl -e '<STDIN>; select undef, undef, undef, undef' &> /dev/null &")
 
     def test_nor_is_a_helper_that_has_never_read_its_pipe(self):
         self.expect(b"", ": | sleep 600 &> /dev/null &")
-
-    @known_bug("a program that has read its input through stdio and has no file open passes for a helper")
-    def test_but_one_that_has_read_it_through_stdio_is(self):
-        source = STDIO.replace("stdout", 'fopen("log", "a")').replace("500000", "2000000")
-        subprocess.run(["gcc", "-o", self.a / "late", "-xc", "-"], input=source.encode(), check=True)
-        self.job("exec > /dev/null 2>&1; echo 1 > >(exec ./late -)")
-        self.assertTrue((self.a / "log").exists())
 
     def test_a_helper_that_turns_to_dev_null_is_not_waited_for(self):
         self.expect(b"", "echo word | (read word; exec sleep 99 < /dev/null) & sleep 1")
@@ -154,7 +144,8 @@ class Filters(MountTest):
         self.assertEqual((self.a / "out").read_text(), "only")
 
     def test_so_is_a_file_whose_source_it_goes_on_to_remove(self):
-        for last, text in (("rm in", "only"), ("mv in used", "only"), ("rm lock", "old")):
+        for last, text in (("rm in", "only"), ("mv in used", "only"), ("rm lock", "old"),
+                           ("echo $$ > pid; rm pid", "old")):
             for name, old in (("in", "only"), ("out", "old"), ("lock", "")):
                 (self.a / name).write_text(old)
             run = self.start("(echo; sleep 600) | (trap '' TERM; read; text=$(cat in); "

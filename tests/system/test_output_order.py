@@ -171,26 +171,19 @@ class OrderTest(RaceTest):
         self.job("flock l sh -c 'echo x > v/{frame}'; sleep 1; flock l ls -l v", "--frames=1-3",
                  "--output=v/{frame}")
 
-    def test_so_do_frames_that_have_rewritten_them(self):
-        shell("mkdir v; printf 0 | tee v/a v/b", self.a)
-        first = self.ready("a", "flock l sh -c 'printf new > v/a'", "v/a")
-        self.job("flock l sh -c 'printf newer > v/b'; flock l sh -c 'stat -c %s v/*' > sizes", "--output=v/b")
-        self.end(first)
-        self.assertEqual(shell("cat sizes v/*", self.b), "3\n5\nnewnewer")
-
-    def test_a_read_of_such_a_name_waits_too(self):
-        shell("mkdir v; printf 0 | tee v/a v/b", self.a)
-        first = self.ready("a", "flock l sh -c 'printf new > v/a'", "v/a")
-        second = self.launch_waiter("b", "flock l sh -c 'printf + > v/b'; "
-                                    "flock l sh -c 'ls -l v > /dev/null; cat v/a > copy'", "v/b")
-        self.end(first)
-        self.end(second)
-        self.assertEqual((self.b / "copy").read_text(), "new")
-
     def test_so_do_frames_that_read_all_that_they_list(self):
         (self.a / "v").mkdir()
         self.job("flock l sh -c 'echo x > v/{frame}'; sleep 1; flock l sh -c 'cat v/*'", "--frames=1-3",
                  "--output=v/{frame}")
+
+    def test_a_read_or_move_of_a_rewritten_name_waits_after_a_listing(self):
+        for use in ("cat v/a > copy", "mv v/a copy"):
+            shell("rm -rf ./*; mkdir v; printf 0 | tee v/a v/b", self.a)
+            first = self.ready("a", "flock l sh -c 'printf new > v/a'", "v/a")
+            second = self.launch_waiter("b", f"flock l sh -c 'ls v > v/b; {use}'", "v/b")
+            self.end(first)
+            self.end(second)
+            self.assertEqual((self.b / "copy").read_text(), "new")
 
     def test_tasks_that_take_two_numbers_each_get_them_once(self):
         (self.a / "v").mkdir()

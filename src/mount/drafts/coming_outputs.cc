@@ -74,10 +74,10 @@ Result<proto::FetchReply> ComingOutputs::fetch(const Capability& folder, proto::
   });
 }
 
-Result<std::vector<Entry>> ComingOutputs::entries_in(const InodeRef& folder) {
+Result<std::vector<Entry>> ComingOutputs::entries_in(const Inode& folder) {
   std::vector<Entry> entries;
-  const Capability directory = folder->entry.capability;
-  if (tree_.outputs.empty() || !tree_.brackets.may_hold_any() || folder->entry.sealed ||
+  const Capability directory = folder.entry.capability;
+  if (tree_.outputs.empty() || !tree_.brackets.may_hold_any() || folder.entry.sealed ||
       tree_.claimed.includes(directory.object))
     return entries;
   // A name that has an intent with locks is never leased.
@@ -92,15 +92,12 @@ Result<std::vector<Entry>> ComingOutputs::entries_in(const InodeRef& folder) {
   if (!reply && is_outage(reply.error())) return fail(reply.error());
   if (!reply || reply->coming().empty()) return entries;
   const std::set<uint64_t> held = tree_.brackets.held();
-  // Tasks that have all written theirs would wait for each other if they read what they list.
-  const bool adds_names = !tree_.output_intents.is_done_in(folder);
   for (const proto::FetchReply::Coming& each : reply->coming()) {
     if (!each.has_preview() || each.claimant_mark() == mark_of(claimant_of(tree_.client)) ||
         is_journal(each.name()) || held_among(held, {each.locks().begin(), each.locks().end()}).empty() ||
         WICK_TRY(is_own(directory, each.name())))
       continue;
-    listed_[{directory.object, each.name()}] = {each.preview().serial(), adds_names};
-    if (adds_names) entries.push_back(entry_of(each));
+    listed_[{directory.object, each.name()}] = entries.emplace_back(entry_of(each)).serial;
   }
   return entries;
 }
@@ -113,12 +110,10 @@ Result<InodeRef> ComingOutputs::preview(const Place& place) {
   const proto::FetchReply reply = WICK_TRY(fetch(folder, request));
   const auto saved = WICK_TRY(tree_.client.session.name_cache().lookup(tree_.client, folder, place.name));
   const auto listed = listed_.find(place.key());
-  if (listed == listed_.end() || !(saved.value || listed->second.if_new) ||
-      tree_.inodes.unpublished(*place.parent, place.name))
+  if (saved.value || listed == listed_.end() || tree_.inodes.unpublished(*place.parent, place.name))
     return nullptr;
   for (const proto::FetchReply::Coming& each : reply.coming()) {
-    if (!each.preview().is_file() || each.preview().serial() != listed->second.serial) continue;
-    if (saved.value && (!each.preview().is_afresh() || reply.coming_size() > 1)) break;
+    if (!each.preview().is_file() || each.preview().serial() != listed->second) continue;
     InodeRef inode = tree_.inodes.add(place.parent, entry_of(each));
     Inodes::unlink(*inode);
     inode->is_preview = true;
@@ -129,7 +124,7 @@ Result<InodeRef> ComingOutputs::preview(const Place& place) {
 
 bool ComingOutputs::end_preview(const Inode& inode) {
   if (inode.is_preview)
-    std::erase_if(listed_, [&](const auto& each) { return each.second.serial == inode.entry.serial; });
+    std::erase_if(listed_, [&](const auto& each) { return each.second == inode.entry.serial; });
   return inode.is_preview;
 }
 

@@ -27,8 +27,8 @@ class ComingOutputs {
   // For an answer that lacks these outputs. True if it has waited, so that the answer is outdated. Blocks.
   Result<bool> await(const Capability& folder, std::span<const ComingOutput> outputs);
   // For a listing: what others have written there under a lock which this task holds. Blocks.
-  Result<std::vector<Entry>> entries_in(const InodeRef& folder);
-  // An inode with no name and no bytes, if the place has such an entry. Blocks.
+  Result<std::vector<Entry>> entries_in(const Inode& folder);
+  // An inode with no name and no bytes, if the place has only such an entry. Blocks.
   Result<InodeRef> preview(const Place& place);
   // For a call that needs more than attributes. If it is a preview, the name's next lookup waits.
   bool end_preview(const Inode& inode);
@@ -47,10 +47,6 @@ class ComingOutputs {
   bool is_held_by_waiter(std::span<const uint64_t> locks);
 
  private:
-  struct Listed {
-    uint64_t serial = 0;
-    bool if_new = false;  // The listing had it even if it has no old version.
-  };
   struct Waiter {
     proto::OutputWaiter said;
     Instant heard = {};
@@ -66,9 +62,9 @@ class ComingOutputs {
   Tree& tree_;
   bool has_stopped_ = false;
   std::set<uint64_t> met_;
-  std::map<PlaceKey, Listed> listed_;   // Those that may have previews.
-  std::set<PlaceKey> outdated_;         // Its own outputs, of which it was shown an outdated version.
-  std::map<uint64_t, Waiter> waiters_;  // By the wait's id.
+  std::map<PlaceKey, uint64_t> listed_;  // The serials of those that may have previews.
+  std::set<PlaceKey> outdated_;          // Its own outputs, of which it was shown an outdated version.
+  std::map<uint64_t, Waiter> waiters_;   // By the wait's id.
   Signal heard_;
 };
 

@@ -88,7 +88,8 @@ void CutPipelines::before_signal(int signal) {
 
 void CutPipelines::before_removal(const Place& place, pid_t thread) {
   const auto may_be_source = [&](const InodeRef& each) {
-    return each->is(EntryKind::file) && each->entry.size > 0 && !files_.contains(each);
+    return each->is(EntryKind::file) && each->entry.size > 0 && !files_.contains(each) &&
+           !tree_.moved_inputs.has_made(*each);
   };
   if (files_.empty() || std::ranges::none_of(tree_.inodes.at_name(*place.parent, place.name), may_be_source))
     return;

@@ -23,7 +23,7 @@ WayBack way_back_to(const Inode& directory, Loop& loop) {
 }  // namespace
 
 void MovedInputs::note_made(const Inode& file) {
-  if (!tree_.outputs.empty() && made_.size() < kMostTracked) made_.insert(file.serial);
+  if (tree_.processes.for_job() && made_.size() < kMostTracked) made_.insert(file.serial);
 }
 
 bool MovedInputs::is_moved_by(const Place& from, const Place& to) const {

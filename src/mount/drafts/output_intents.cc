@@ -162,7 +162,6 @@ Result<void> OutputIntents::ask(Output& output) {
     preview.set_size(draft->entry.size);
     preview.set_modified(draft->entry.modified);
     preview.set_serial(draft->serial);
-    preview.set_is_afresh(!draft->writing->builds_on_name());
   }
   Client client = tree_.client;
   if (output.locks.empty()) client.timeout = kPatienceWithClaims;

@@ -113,7 +113,10 @@ Result<void> Listing::seek(Tree& tree, uint64_t offset) {
     // An offset that was never given here is taken as a count of entries.
     const uint64_t known = std::min(offset, last_offset());
     // These come first, so that one which is published meanwhile is not missed.
-    coming_ = WICK_TRY(tree.coming_outputs.entries_in(directory_));
+    // Tasks that have all written theirs would wait for each other if they read what they list.
+    coming_.clear();
+    if (!tree.output_intents.is_done_in(directory_))
+      coming_ = WICK_TRY(tree.coming_outputs.entries_in(*directory_));
     began_ = tree.loop.now();
     start_after(known == 0 ? "" : given_[known - forgotten_ - 1]);
     offset = offset_ + (offset - known);

@@ -156,15 +156,13 @@ class Census {
       const std::set<pid_t> group = group_of(orphan);
       const std::optional<Input> input = spent_input_of(orphan, group);
       const auto holds_result = [&](pid_t pid) { return this->holds_result(processes_.at(pid)); };
-      if (!input || is_background(orphan, *input)) continue;
-      if (input->unread == 0 && std::ranges::none_of(group, holds_result)) {
-        if (!given().was_given_any(orphan)) continue;
-        // A shell's loop may open its file for each line.
-        if (!processes_.at(orphan).is_only_forked) {
-          if (given().was_seen_reading(orphan)) found.emptied.insert(group.begin(), group.end());
-          continue;
-        }
-      }
+      // A shell's loop may open its file for each line.
+      const auto is_piped_subshell = [&] {
+        return processes_.at(orphan).is_only_forked && given().was_given_any(orphan);
+      };
+      if (!input || (input->unread == 0 && std::ranges::none_of(group, holds_result) && !is_piped_subshell()))
+        continue;
+      if (is_background(orphan, *input)) continue;
       members.insert(group.begin(), group.end());
       awaited.insert(input->kept_open_by.begin(), input->kept_open_by.end());
       found.unread += input->unread;

@@ -14,7 +14,6 @@
 
 #include <array>
 #include <cstdint>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -25,9 +24,7 @@ using JobStreams = std::array<uint64_t, 3>;
 
 struct Filters {
   std::vector<pid_t> members;
-  std::vector<pid_t> others;  // The rest of the job's processes.
-  // Those of the rest that would be filters if they had a file open. They may open one after a sleep.
-  std::set<pid_t> emptied;
+  std::vector<pid_t> others;   // The rest of the job's processes.
   bool awaits_others = false;  // One of those keeps a filter's input from ending.
   bool has_draft = false;      // They are writing a file of the name space, other than by appending.
   uint64_t unread = 0;         // Bytes of their input.

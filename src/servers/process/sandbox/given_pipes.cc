@@ -49,7 +49,6 @@ GivenPipes::GivenPipes() {
       counts_[process][pipe] = number;
     } else if (kind == preload::kRead) {
       readers.emplace_back(pipe, process);
-      readers_.insert(process);
     }
   }
   for (const auto& [pipe, process] : readers) {

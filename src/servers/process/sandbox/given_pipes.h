@@ -30,8 +30,6 @@ class GivenPipes {
 
   // Being seen to read a pipe that it has inherited counts too.
   bool was_given_any(pid_t process) const { return takers_.contains(process); }
-  // By itself or through a child. Reads inside the C library are not seen.
-  bool was_seen_reading(pid_t process) const { return readers_.contains(process); }
   bool was_any_given_before(const ProcessStart& process) const;
   // The pipes of others with which the process has started a program.
   std::vector<FileId> inherited_by(pid_t process) const;
@@ -50,7 +48,6 @@ class GivenPipes {
   std::map<FileId, ProcessStart> spent_;
   std::map<pid_t, std::map<FileId, uint64_t>> counts_;
   std::set<pid_t> takers_;
-  std::set<pid_t> readers_;
   bool are_complete_ = false;
 };
 

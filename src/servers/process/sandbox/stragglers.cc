@@ -40,7 +40,7 @@ constexpr std::array kCrashes = {SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL};
 constexpr std::array kRequestsToEnd = {SIGTERM, SIGINT, SIGHUP};
 constexpr std::array kTransfers = {SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_splice};
 
-bool is_resting(const fs::path& thread, const std::string& status, bool sleep_is_work) {
+bool is_resting(const fs::path& thread, const std::string& status) {
   if (status.contains("\nState:\tZ") || status.contains("\nState:\tT")) return true;
   std::istringstream call(read_file(AT_FDCWD, thread / "syscall"));
   long number = -1;
@@ -48,7 +48,6 @@ bool is_resting(const fs::path& thread, const std::string& status, bool sleep_is
   // A process that has made itself undumpable shows no call.
   if (call.view().empty()) return status.contains("\nState:\tS");
   if (!(call >> number >> std::hex >> descriptor)) return false;
-  if (sleep_is_work && (number == SYS_nanosleep || number == SYS_clock_nanosleep)) return false;
   if (std::ranges::count(kWaits, number) > 0) return true;
   // A named pipe looks like a file, except for where in Linux its user sleeps.
   const std::string place = read_file(AT_FDCWD, thread / "wchan");
@@ -71,13 +70,13 @@ std::set<pid_t> Stragglers::look() {
   std::set<pid_t> working;
   uint64_t switches = 0;
   any_numbered_in("/proc", [&](const fs::path& process) {
-    const pid_t pid = std::atoi(process.filename().c_str());
     const auto works = [&](const fs::path& thread) {
       const std::string status = read_file(AT_FDCWD, thread / "status");
       switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
-      return !is_resting(thread, status, filters_.emptied.contains(pid));
+      return !is_resting(thread, status);
     };
-    if (pid != 1 && any_numbered_in(process / "task", works)) working.insert(pid);
+    if (process.filename() != "1" && any_numbered_in(process / "task", works))
+      working.insert(std::atoi(process.filename().c_str()));
     return false;
   });
   // One thread may have woken another during the look, so it takes two between which none has run.
@@ -98,11 +97,7 @@ bool Stragglers::may_be_killed() {
   const bool others_are_due = at_rest || worked_ > kPatience;
   if (!others_are_due && !awaits_filter_) return false;
 
-  const Filters earlier = std::exchange(filters_, find_filters(streams_));
-  const Filters& filters = filters_;
-  // The look has taken their sleep for rest.
-  if (at_rest && worked_ <= kPatience && !std::ranges::includes(earlier.emptied, filters.emptied))
-    return false;
+  const Filters& filters = filters_ = find_filters(streams_);
   const auto works = [&](pid_t pid) { return working.contains(pid); };
   // A filter that is exiting has closed its files, and so looks like any other process that is working.
   if (std::exchange(awaits_filter_, !filters.members.empty()) && !awaits_filter_ && !at_rest) {
