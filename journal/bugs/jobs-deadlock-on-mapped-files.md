@@ -1,13 +1,18 @@
-# Two jobs may deadlock as they release mapped files
+# Two jobs deadlocked as they released mapped files
 
 **Found by** comparing the manual's exceptions with the promises.
 
-**Symptom.** By reading, both jobs wait out the timeout and fail. No run has shown it.
+**Symptom.** Both jobs were still running after two minutes, and a listing of one's folder got no answer.
 
 **Cause.** A job gives a claimed directory back only once its own releases have ended, so that nothing overtakes a close. A release that saves
 into a directory which another job has claimed waits for that job to give it back.
 
-**Open.** No fix has been tried.
+**Why earlier tries missed it.** The close of a changed file gets a claim or a pending version, which prevents the cycle. The file must be unchanged at its close, and be written only afterwards.
 
-**Test.** None. Two jobs that unmapped together, with packets delayed by 10 or 30 ms, ended well in every order of opening, writing and closing
-that was tried. The simulator has no mount.
+**Fix.** A job's mount now does what a workstation's did: it saves a pending version before it answers the first page of a file that has no descriptor left.
+
+**Still open** for logs and for files that have been locked, whose early save could publish a part of the pages.
+
+**Cost.** One more commit for such a file.
+
+**Test.** `tests/system/test_unmapping_jobs.py`.

@@ -250,7 +250,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
     for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
       std::ignore = publish_so_far(other);
   }
-  const auto turn = take_turn(loop_, inode);
+  auto turn = take_turn(loop_, inode);
   note_returned_opens(inode, write.handle, request.thread());
   const bool appends = is_append(inode, request, write);
   // Linux sends a mapping's pages through any handle.
@@ -283,20 +283,31 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   if (agreed && request.see_through() && writing->truncators.empty()) inode.agreed_size = inode.entry.size;
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
-  if (write.kind == WriteKind::mapped) cover_unmapping(inode);
+  if (write.kind == WriteKind::mapped) cover_unmapping(inode, turn);
   return offset;
 }
 
+bool Drafts::may_be_unmapping(const Inode& inode) const {
+  const Writing& writing = *inode.writing;
+  return writing.may_be_closed && !writing.pending_version && !inode.was_locked && !writing.lost_lock &&
+         !writing.writers.is_log() && may_publish(inode);
+}
+
 // `munmap` sends no FLUSH, but waits for its pages. So other machines must ask for the draft before the first
-// of them is answered.
-void Drafts::cover_unmapping(Inode& inode) {
+// of them is answered. That also keeps another job from claiming the directory, which the release would have
+// to recall.
+void Drafts::cover_unmapping(Inode& inode, Semaphore::Held& turn) {
   Writing& writing = *inode.writing;
-  if (behind_ != nullptr || !writing.may_be_closed || writing.pending_version || inode.was_locked ||
-      writing.lost_lock || writing.writers.is_log() || !may_publish(inode))
-    return;
+  if (!may_be_unmapping(inode)) return;
   // A descriptor that is still open will bring another FLUSH.
   writing.may_be_closed = false;
   if (writing.writers.any_has_it_open()) return;
+  if (behind_ != nullptr) {
+    turn = {};
+    wait_for_releases();
+    turn = take_turn(loop_, inode);
+    if (!may_publish(inode) || !writing.is(DraftState::changed)) return;
+  }
   // After a failure the draft must still take the other pages. Its release meets the failure again.
   writing.may_be_closed |= save_as_pending(inode, true).has_value();
   // A later close must save it again, as a version that does not lapse.

@@ -157,7 +157,8 @@ class Drafts {
   bool has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer);
   bool is_kept_open(const Inode& inode, pid_t closer) const;
   bool may_changer_go_on(const Inode& inode, uint64_t handle) const;
-  void cover_unmapping(Inode& inode);
+  bool may_be_unmapping(const Inode& inode) const;
+  void cover_unmapping(Inode& inode, Semaphore::Held& turn);
   Result<void> save_as_pending(Inode& inode, bool is_still_open);
   Result<void> save_closed(Inode& inode, bool is_still_open = false);
   void cover_close_again(Inode& inode);
