@@ -6,7 +6,7 @@
 
 **Cause.** The death of any process that had written was final. Leaving a `Pool` sends its workers SIGTERM.
 
-**Fix.** If such a process did not open the file, a later write excuses its SIGTERM. If it is a fork that has started no program, so does its parent's close after the signal was sent.
+**Fix.** SIGTERM for a fork that did not open the file, and has started no program, is excused by a later write or its parent's close. A failing exit of that parent or of the opener takes the excuse back.
 
 | Option that lost | Why |
 | --- | --- |
@@ -14,6 +14,10 @@
 | Only a later write excuses it | A parent need not print after its pool has ended, nor wait for its ticker |
 | The opener's exit status decides | A shell closes the file long before it exits |
 
-**Cost.** `{ timeout 60 render; echo done; } > frame` now publishes what was written, as a local disk would. Its calls are those of a script that reports a test which timed out.
+**A wrong guess** was that a later write could excuse any program. The independent check of the fix then had half a frame published by one line from a script's trap, and by the next turn of a loop over `timeout`.
+
+**Still open** for a helper that is a program of its own, whose calls are those of that loop.
+
+**Cost.** A look in `/proc` at a parent's live helpers when it closes the file.
 
 **Test.** `tests/system/test_mount_ended_writers.py`.

@@ -12,6 +12,8 @@ as another machine's rename already did. And after a writer's close, the death o
 
 **What remains.** Without a rename, other machines still wait for such workers. An inherited descriptor may be meant for a child that has yet to write.
 
-**Cost.** A job's close waits for a commit if another program has the file open. A parent that writes a header, closes the file and renames it before its child writes the rest publishes the header first.
+**Cost.** A job's close waits for a commit if another program has the file open.
+
+**A wrong guess** was that any such heir is idle. The independent check of the fix had a header published whose body a subshell was to write. Neither rule for heirs now holds for a standard output, or while a writer has the file.
 
 **Tests.** `test_so_does_any_change_that_has_been_closed` and `test_a_closed_file_outlives_a_worker_that_was_forked_while_it_was_open` in `tests/system/open_files.py`.

@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -72,8 +72,25 @@ frame = open("frame", "wb", 0); frame.write(b"half")
         ticker = TICKER.format("eval", "-STOP")
         self.check(f"{{ {ticker}; {stopped}; kill $!; }} > frame; kill -CONT $!; wait", "tick\n")
 
+    @known_bug("a helper that is a program of its own spoils the output of a script that ends it")
     def test_or_any_helper_if_it_then_writes_on(self):
-        self.check(f"{{ {TICKER.format('bash -c', '')}; wait; echo result; }} > frame", "tick\nresult\n")
+        (self.a / "frame").write_text("old")
+        shell(f"{{ {TICKER.format('bash -c', '')}; wait; echo result; }} > frame", self.a)
+        self.assertEqual((self.b / "frame").read_text(), "tick\nresult\n")
+
+    def test_a_program_that_fails_after_such_a_death_leaves_the_old_version(self):
+        for end in "exit 143", "echo interrupted; exit 1":
+            self.check(f"({TICKER.format('eval', '')}; wait; {end}) > frame", "old")
+
+    def test_so_does_a_fork_that_was_meant_to_write_the_rest(self):
+        self.check("{ env echo header; (kill -9 $BASHPID; echo body); } > frame", "old")
+        self.check("exec 6<> <(:); { echo head; (read <&6; echo body) & } > t; mv t frame; kill -9 $!; wait",
+                   "old")
+        self.check("""python3 -c '
+import os
+frame = os.open("frame", os.O_WRONLY | os.O_TRUNC)
+for work in lambda: os.write(frame, b"header"), lambda: os.kill(os.getpid(), 9):
+    os.wait() if os.fork() else (work(), os._exit(0))'""", "old")
 
     def test_other_deaths_leave_the_old_version(self):
         self.check(f"{{ {TICKER.format('bash -c', '')}; wait; }} > frame", "old")

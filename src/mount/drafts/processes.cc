@@ -34,6 +34,7 @@ class StatColumns {
   int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
   // PF_SIGNALED, which a plain `exit` also sets on all the other threads.
   bool was_signalled() const { return (at(9) & 0x400) != 0; }
+  bool has_failed() const { return at(52) != 0; }
   bool is_fork() const { return (at(9) & 0x40) != 0; }  // PF_FORKNOEXEC
   Duration run_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * (at(14) + at(15)); }
   uint64_t page_faults() const { return at(10); }
@@ -133,6 +134,10 @@ bool Processes::is_in_exit(pid_t process) const {
 bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read(process, "status")); }
 
 bool Processes::is_fork(pid_t process) const { return StatColumns(folder_->read(process, "stat")).is_fork(); }
+
+bool Processes::has_failed(pid_t thread) const {
+  return StatColumns(folder_->read(thread, "stat")).has_failed();
+}
 
 bool Processes::is_named(pid_t thread, std::string_view program) const {
   return folder_->read(thread, "status").starts_with(fmt::format("Name:\t{}\n", program));

@@ -52,8 +52,9 @@ class Processes {
   bool has_ended(pid_t process) const;
   // It has begun to exit, and one of its threads has yet to finish that.
   bool is_in_exit(pid_t process) const;
-  // Whether it has started no program of its own. It must be exiting.
+  // For one that is exiting: whether it has started no program of its own, and whether its status is not 0.
   bool is_fork(pid_t process) const;
+  bool has_failed(pid_t thread) const;
   bool is_named(pid_t thread, std::string_view program) const;
   // Whether it is a `cp`, `mv` or `install` that would have overwritten its target, had it found one. It must
   // be waiting for the mount.

@@ -119,6 +119,7 @@ void Writers::changed_by(pid_t thread) {
 }
 
 void Writers::forget_changes() {
+  parent_of_ended_ = 0;
   hidden_.clear();
   for (Thread& thread : threads_ | std::views::values) thread.has_changed_it = false;
 }
@@ -144,10 +145,16 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty, bool was_closed) {
                           !processes_.for_job() && hidden_.size() < kMostMappersChecked;
   if (is_watched) hidden_.emplace_back(processes_, closer.process);
   if (is_writer) end_unseen_ = closer.end_is_hidden && !is_watched;
+  // The signal was meant for the whole program, which has caught it.
+  if (parent_of_ended_ != 0 && !is_log_ && !outlives_deaths_ &&
+      (closer.process == parent_of_ended_ || (is_writer && !helpers_.contains(closer.process))) &&
+      processes_.has_ended(thread) && processes_.has_failed(thread))
+    return Close::writer_killed;
   if (closer.death && closer.death->signal != SIGPIPE && !is_log_ && !outlives_deaths_) {
     if (is_writer) return ends_as_helper(closer) ? Close::not_last : Close::writer_killed;
     // A pool's workers keep whatever was open when they were forked.
-    const bool has_it_by_chance = was_closed && !empty && !sized_ && processes_.is_fork(closer.process);
+    const bool has_it_by_chance = was_closed && !empty && !sized_ && !redirected_ &&
+                                  processes_.is_fork(closer.process) && !any_has_it_open();
     if (!has_it_by_chance && heirs_death_counts(*closer.death, empty)) {
       last_ = Event::heir_killed;
       excused_by_ = 0;
@@ -162,6 +169,8 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty, bool was_closed) {
     if (!processes_.for_job()) idle_mapper_.emplace(processes_, closer.process);
     return Close::by_writer;
   }
+  if (closer.has_descriptors && (!written_ || !is_writer) && !redirected_)
+    redirected_ = processes_.writes_to(thread, STDOUT_FILENO, number_);
   // A shell opens the file, copies the descriptor to its place, and closes the original.
   if (!written_ && closer.has_descriptors) {
     const bool is_error = processes_.writes_to(thread, STDERR_FILENO, number_);
@@ -188,8 +197,9 @@ bool Writers::ends_as_helper(const Closer& closer) {
   const auto helper = helpers_.find(closer.process);
   if (helper == helpers_.end() || closer.death->signal != SIGTERM) return false;
   // A program of its own, such as the command of `timeout`, may have been the one to make the file.
-  const pid_t parent = processes_.is_fork(closer.process) ? helper->second.parent : 0;
-  if (parent != 0 && helper->second.is_dismissed) return true;
+  if (!processes_.is_fork(closer.process)) return false;
+  const pid_t parent = parent_of_ended_ = helper->second.parent;
+  if (helper->second.is_dismissed) return true;
   excused_by_ = !interrupted() || excused_by_ == parent ? parent : 0;
   last_ = Event::heir_killed;
   return true;
@@ -197,7 +207,8 @@ bool Writers::ends_as_helper(const Closer& closer) {
 
 void Writers::dismiss_helpers_of(pid_t parent) {
   if (interrupted() && parent != 0 && excused_by_ == parent) last_ = Event::other;
-  if (helpers_.contains(parent) && processes_.has_ended(parent)) helpers_.erase(parent);
+  // One that is exiting need not be looked at again.
+  if (helpers_.contains(parent) && processes_.has_ended(parent)) helpers_[parent].is_dismissed = true;
   // It need not have waited for them.
   for (auto& [process, helper] : helpers_) {
     if (helper.parent == parent && !helper.is_dismissed)
@@ -238,8 +249,8 @@ void Writers::clear() {
   threads_.clear();
   loggers_.clear();
   helpers_.clear();
-  opener_to_ask_ = 0;
-  mappable_ = sized_ = written_ = false;
+  opener_to_ask_ = parent_of_ended_ = 0;
+  redirected_ = mappable_ = sized_ = written_ = false;
   all_known_ = true;
   is_log_ = outlives_deaths_ = false;
   last_ = Event::other;

@@ -54,6 +54,8 @@ class Writers {
   void clear();
 
   bool is_log() const { return is_log_; }
+  // It has been seen as a process's standard output, so its heirs are meant to write.
+  bool is_redirected() const { return redirected_; }
   // Whether a process that inherited the file was killed, and nobody has written since.
   bool interrupted() const { return last_ == Event::heir_killed; }
   // It was still mapped after the last close, so no close will tell how its writer ends.
@@ -109,9 +111,11 @@ class Writers {
   uint64_t number_;
   std::map<pid_t, Thread> threads_;
   std::map<pid_t, Thread> loggers_;  // The threads that first wrote after the file was known to be a log.
-  std::map<pid_t, Helper> helpers_;  // By process, until they exit.
+  std::map<pid_t, Helper> helpers_;  // By process.
   pid_t excused_by_ = 0;             // While `interrupted`: the process whose close undoes that, if any.
+  pid_t parent_of_ended_ = 0;        // That of the last helper to be ended.
   pid_t opener_to_ask_ = 0;
+  bool redirected_ = false;
   bool mappable_ = false;  // It has been opened for reading and writing.
   bool sized_ = false;     // It has been given a size in advance, as a file that is to be mapped must be.
   bool written_ = false;

@@ -145,7 +145,8 @@ DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, cons
   if (!means_draft(writing, mover)) return has_version ? DraftMove::follows_entry : DraftMove::alone;
   // Its writers have closed it and put it in place. Their idle children may keep it for hours.
   if (writing.close_covered && !writing.closing && writing.handles > 0 && draft.entry.size > 0 &&
-      !writing.writers.interrupted() && tree.drafts.may_publish(draft) && !writing.writers.any_keeps_it())
+      !writing.writers.interrupted() && !writing.writers.is_redirected() && tree.drafts.may_publish(draft) &&
+      !writing.writers.any_keeps_it())
     return DraftMove::published_first;
   // Other machines must find the locked file at its name.
   if (draft.was_locked && tree.drafts.may_publish(draft)) return DraftMove::published_first;
