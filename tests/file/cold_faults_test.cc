@@ -44,6 +44,26 @@ class ColdFaults {
     });
   }
 
+  // Small files share a volume that is written over zeros, and a third copy would hide their loss.
+  void run_with_two_copies_of_small_files() {
+    faults_ = {Fault::old_disks};
+    sizes_ = {10'000, 40'000};
+    cluster_.config("s1").machine = "s1";
+    shares_a_machine_ = false;
+    cluster_.run([&] {
+      ASSERT_TRUE(all_.racks[2].becomes(0, proto::DiskState::WORKING));
+      disk(2).set_capacity(1000);
+      cluster_.loop().sleep_for(3s);
+      all_.saved.push_back(save(cluster_.client(), random_.next(), 140 * kChunk));
+      for (uint64_t visits = 1 + random_.below(2); visits > 0; --visits) {
+        // An edit of a large file flushes the indexes, which are then ahead of the old disks.
+        visit_old_disks([&] { edit_at(0); });
+        if (random_.chance(0.5)) destroy_some();
+      }
+      check();
+    });
+  }
+
  private:
   sim::MemoryDisk& disk(size_t server) { return all_.racks[server].disk(bays_[server]); }
 
@@ -53,9 +73,8 @@ class ColdFaults {
   }
 
   void save_some() {
-    constexpr std::array<size_t, 3> kSizes = {40'000, 200'000, 2 * kChunk + 9};
     for (size_t bytes = 0; bytes < (3 << 20); bytes += all_.saved.back().data.size())
-      all_.saved.push_back(save(cluster_.client(), random_.next(), kSizes[random_.below(kSizes.size())]));
+      all_.saved.push_back(save(cluster_.client(), random_.next(), sizes_[random_.below(sizes_.size())]));
   }
 
   void destroy_some() {
@@ -67,16 +86,17 @@ class ColdFaults {
     cluster_.loop().sleep_for(1min);
   }
 
-  void edit_one() {
-    all_.saved.push_back(edit(cluster_.client(), all_.saved[random_.below(all_.saved.size())], 0, "edited"));
+  void edit_at(size_t index) {
+    all_.saved.push_back(edit(cluster_.client(), all_.saved[index], 0, "edited"));
   }
+  void edit_one() { edit_at(random_.below(all_.saved.size())); }
 
-  void visit_old_disks() {
+  void visit_old_disks(const std::function<void()>& last_change) {
     const auto shelved = [&](size_t server) -> auto& { return all_.racks[server].disk(kSteps + 1); };
     save_some();
     for (size_t server = 0; server < kServers; ++server) disk(server).remember();
     save_some();
-    edit_one();
+    last_change();
     cluster_.loop().sleep_for(3s);
     all_.restart(true, [&] {
       for (size_t server = 0; server < kServers; ++server) {
@@ -119,7 +139,7 @@ class ColdFaults {
   void strike(Fault fault) {
     if (fault == Fault::failed_syncs_of_volumes) set_pool_full(true);
     if (fault == Fault::failed_syncs_of_logs) fail_syncs_of_logs();
-    if (fault == Fault::old_disks) visit_old_disks();
+    if (fault == Fault::old_disks) visit_old_disks([&] { edit_one(); });
     if (fault == Fault::retirement) replace_disk(random_.below(2));
     if (fault == Fault::small_disk && all_.racks[2].becomes(0, proto::DiskState::WORKING)) {
       disk(2).set_capacity(all_.racks[2].stored(0) * (10 + random_.below(4)) / 10 + kChunk);
@@ -178,6 +198,7 @@ class ColdFaults {
   bool is_pool_full_ = false;
   std::array<size_t, kServers> bays_{};
   std::vector<Fault> faults_;
+  std::vector<size_t> sizes_ = {40'000, 200'000, 2 * kChunk + 9};
   std::set<uint64_t> spread_;  // The files that have been on two machines.
 };
 
@@ -185,6 +206,13 @@ TEST(ColdFaults, EveryCountedCopyOutlastsAColdStart) {
   for (const uint64_t seed : seeds(2)) {
     SCOPED_TRACE(seed);
     ColdFaults(seed).run();
+  }
+}
+
+TEST(ColdFaults, SoDoTheOnlyTwoCopiesOfSmallFiles) {
+  for (const uint64_t seed : seeds(2)) {
+    SCOPED_TRACE(seed);
+    ColdFaults(seed).run_with_two_copies_of_small_files();
   }
 }
 

@@ -82,18 +82,20 @@ class CopiedCluster : public testing::TestWithParam<uint64_t> {
     });
   }
 
-  void expect_visitor_refused_alone(const std::function<void()>& during_visit = [] {}) {
+  void expect_visitor_refused_alone(const std::function<void()>& during_visit = nullptr) {
     Loop& loop = cluster_.loop();
     const SessionOptions options{.pass = cluster_.login().file_pass};
     const auto trial =
         must(Session::open(loop, {cluster_.address().port, {{copies_[0]->ip(), udp_port()}}}, options));
     const Capability root = cluster_.login().root;
     EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
-    // A point has the time at which it was first given, so the next must follow a new entry.
-    loop.sleep_for(2s);
-    during_visit();
-    EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
-    loop.sleep_for(2s);
+    if (during_visit) {
+      // A point has the time at which it was first given, so the next must follow a new entry.
+      loop.sleep_for(2s);
+      during_visit();
+      EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
+      loop.sleep_for(2s);
+    }
     const auto back = must(Session::open(loop, cluster_.address(), options));
     back->locator().points().inherit(kFirstNameGroup, *trial->locator().points().all()[kFirstNameGroup]);
     EXPECT_CODE(object::info(back->kernel(), root, loop.now() + 5s), Code::unavailable);
