@@ -11,7 +11,8 @@ about one in eight the file on one machine, and a few the copies that failed syn
 
 **Wrong guesses.** A long outage hid the hole: each failed sync may still reach the simulated device, and one of 300 always did.
 
-**Still open.** No seed of 90 with old disks as its only fault shows the small files that 0.3.0 loses after them.
+**Small files.** No seed of 90 with old disks as its only fault showed those that 0.3.0 loses after them. So `SoDoTheOnlyTwoCopiesOfSmallFiles` draws only small files, with two copies, and flushes
+the indexes after the snapshot. With that fix's replay and search taken out, 6 of its 6 seeds fail.
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@ import os
 import subprocess
 import unittest
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 from old_disks import forget_memory
 from test_accepting_old_data import FOUNDERS
 
@@ -52,6 +52,12 @@ class RestoredFolders(ClusterTest):
     def test_so_do_those_of_a_restore_that_goes_by_content(self) -> None:
         self.assert_waits(self.restore('rm -r "$1"/nodes/s?/data/replica/store; cd "$0"; find -type f | '
                                        'while read f; do cmp -s $f "$1"/$f || cp --parents $f "$1"; done'))
+
+    @known_bug("a backup that 0.3.0 wrote has no stamp, and passes for the original")
+    def test_so_do_those_that_an_earlier_release_wrote(self) -> None:
+        cluster = self.restore('rm -r "$1"; cp -a "$0" "$1"; rm "$1"/nodes/s?/data/replica/original.stamp')
+        cluster.run("node", "start", *FOUNDERS, "--timeout", 30, status=None)
+        cluster.error("ls", "/", "--timeout", 10)
 
     def test_new_modes_and_hard_links_make_no_copy(self) -> None:
         cluster = self.new_cluster().up()
