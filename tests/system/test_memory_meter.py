@@ -96,6 +96,28 @@ for word in b"a", b"b":
     assert (said, os.fstat(file).st_size) == (word, 30 * MIB)
 """)
 
+    def test_it_counts_in_a_socket_whose_queue_keeps_growing(self):
+        self.assertEqual(self.ending("""
+import socket
+sender, receiver = socket.socketpair()
+for _ in range(150):
+    with fill(open(os.memfd_create('m'), 'wb'), 2) as file:
+        socket.send_fds(sender, [b"."], [file.fileno()])
+    time.sleep(0.04)
+"""), "memory_limit")
+
+    @known_bug("without a cgroup, a memfd is not counted in a connection that has yet to be accepted")
+    def test_and_in_one_that_nobody_has_accepted(self):
+        self.assertEqual(self.ending("""
+import socket
+listener, sender = socket.create_server("/tmp/s", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+sender.connect("/tmp/s")
+for _ in range(20):
+    with fill(open(os.memfd_create('m'), 'wb'), 10) as file:
+        socket.send_fds(sender, [b"."], [file.fileno()])
+time.sleep(2)
+"""), "memory_limit")
+
     def test_the_pool_says_that_there_is_no_cgroup(self):
         self.assertEqual({each["cgroup"] for each in self.cluster.json("pool")["processors"]}, {False})
 

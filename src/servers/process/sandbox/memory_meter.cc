@@ -98,7 +98,8 @@ void MemoryMeter::find_memory_files() {
       const std::pair socket(
           name, number_after(read_file(AT_FDCWD, thread.folder / "fdinfo" / number), "\nscm_fds:"));
       // A socket that is being read is left alone.
-      if (socket.second == 0 || !waiting_in_sockets_.insert(socket).second || !before.contains(socket))
+      if (socket.second == 0 || !waiting_in_sockets_.insert(socket).second || !before.contains(name) ||
+          before.at(name) > socket.second)
         continue;
       const auto process = static_cast<pid_t>(number_after(thread.status, "\nTgid:"));
       visit_waiting_descriptors(process, std::stoi(number), socket.second, [this](int copy) {

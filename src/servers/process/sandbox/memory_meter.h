@@ -9,7 +9,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <set>
 
 #include "servers/process/plan.pb.h"
 
@@ -35,7 +34,7 @@ class MemoryMeter {
   dev_t nameless_device_ = 0;               // Of shared memory that is in no folder.
   std::map<ino_t, uint64_t> memory_files_;  // The size in memory of each `memfd` that is open.
   // Each socket that had descriptors to be received at the last search, and how many.
-  std::set<std::pair<std::string, uint64_t>> waiting_in_sockets_;
+  std::map<std::string, uint64_t> waiting_in_sockets_;
   uint64_t measurements_ = 0;
   uint64_t peak_ = 0;
 };
