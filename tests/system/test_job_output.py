@@ -215,3 +215,8 @@ class Reports(ClusterTest):
     @known_bug("a pipe that reaches `wick submit` through a script cannot be told from a loop's list")
     def test_and_through_a_shell_function(self):
         self.assertEqual(self.outputs_of_jobs("f() { wick submit sh; :; }; echo echo ran | f"), ["ran"])
+
+    @known_bug("behind a wrapper, all of a submitted job's input must fit in its pipe")
+    def test_small_writes_pass_through_a_wrapper_too(self):
+        script = "dd if=/dev/zero bs=2100 count=400 status=none | timeout 99 wick submit -- wc -c || :"
+        self.assertEqual(self.outputs_of_jobs(script), ["840000"])

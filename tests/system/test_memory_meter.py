@@ -118,6 +118,18 @@ for _ in range(20):
 time.sleep(2)
 """), "memory_limit")
 
+    @known_bug("the search for memfds in a socket can shift the job's own peek")
+    def test_a_peek_always_gives_the_first_message(self):
+        self.cluster.run("run", "--memory", "100M", "--", PYTHON, "-c", PRELUDE + """
+import socket
+sender, receiver = socket.socketpair()
+for word in b"a", b"b":
+    socket.send_fds(sender, [word], [0])
+end = time.monotonic() + 6
+while time.monotonic() < end:
+    assert receiver.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT) == b"a"
+""")
+
     def test_the_pool_says_that_there_is_no_cgroup(self):
         self.assertEqual({each["cgroup"] for each in self.cluster.json("pool")["processors"]}, {False})
 
