@@ -79,6 +79,38 @@ TEST_P(Bypasses, AnotherServerTakesOverFromOneThatDies) {
   });
 }
 
+// A leader recalls a lock like this, and takes it from a holder that is silent for 2 s.
+TEST_P(Bypasses, AServerReachesAWorkstationByShortCallsThatEachFollowAHint) {
+  SimCluster cluster(GetParam());
+  cluster.run([&] {
+    cluster.loop().sleep_for(10s);
+    cut(cluster, "s0", GetParam());
+    const PortKey key = PortKey::from_secret(Secret{1});
+    Address holder;
+    Threads serving(cluster.loop());
+    serving.spawn([&] {
+      cluster.on("w0", [&](Client& client) {
+        const std::unique_ptr<Listener> listener = client.session.kernel().listen(key);
+        holder = client.session.kernel().address();
+        while (true) listener->put_reply(listener->get_request(), Message());
+      });
+    });
+    ASSERT_TRUE(cluster.eventually([&] { return holder != Address(); }));
+    cluster.on("s0", [&](Client& client) {
+      Kernel& kernel = client.session.kernel();
+      bool reached = false;
+      for (int tries = 0; tries < 4 && !reached; ++tries) {
+        kernel.hint(key.port, holder);
+        reached = kernel.trans({.port = key.port}, 1, {}, {kernel.loop().now() + 400ms, Resend::harmless})
+                      .has_value();
+      }
+      EXPECT_TRUE(reached);
+    });
+    cluster.kill("w0");
+    serving.join();
+  });
+}
+
 // The second copy can only go by a bypass.
 TEST_P(Bypasses, TheyCarryFiles) {
   SimCluster cluster(GetParam(), {.server_cores = GetParam() % 2 == 0 ? 4U : 1U});

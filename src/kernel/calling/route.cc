@@ -96,12 +96,13 @@ void Route::end_trial(Candidate& candidate, Instant now) {
 }
 
 // Whether the channel's silence may be its way's fault, and not the server's.
-bool Route::may_be_cut(const ClientChannel& channel, Instant now) const {
+bool Route::may_be_cut(const Candidate& candidate, Instant now) const {
+  const ClientChannel& channel = *candidate.channel;
   if (!channel.suspect()) return false;
   // Another route has had an answer by another way.
   if (state_.server_news.last_via(channel.peer()) != channel.via()) return true;
   const Duration patience = kSuspicionsBeforeBypass * tuning().suspect_after;
-  if (channel.silence() < patience ||
+  if (candidate.earlier_silence + channel.silence() < patience ||
       state_.server_news.has_answered_straight(channel.peer(), now - patience))
     return false;
   return !steered() || now < last_hinted_ + kNamedFor;
@@ -109,9 +110,10 @@ bool Route::may_be_cut(const ClientChannel& channel, Instant now) const {
 
 void Route::try_another_way(Candidate& candidate, Instant now) {
   const ClientChannel& channel = *candidate.channel;
-  if (!may_be_cut(channel, now)) {
+  if (!may_be_cut(candidate, now)) {
     if (!channel.open() || channel.suspect()) return;
     candidate.trials = 0;
+    candidate.earlier_silence = {};
     if (!channel.via() || now < candidate.next_trial) return;
     candidate.next_trial = now + kStraightTrialGap;
     candidate.trial = open_channel(candidate.address, std::nullopt);
@@ -247,6 +249,7 @@ void Route::hint(Address address) {
     candidate.channel->expect_at_once();
   } else if (candidate.silent()) {
     // The news is fresher than the silence, so start again rather than wait for the next slow probe.
+    candidate.earlier_silence += candidate.channel->silence();
     candidate.channel.reset();
   }
   current_ = index;

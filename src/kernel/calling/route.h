@@ -102,6 +102,7 @@ class Route {
     std::optional<unsigned> refused_in_round = std::nullopt;
     // A channel that goes another way, and replaces the first if it opens.
     std::shared_ptr<ClientChannel> trial = nullptr;
+    Duration earlier_silence = {};  // That of the channels which hints have replaced since the last answer.
     unsigned trials = 0;
     Instant next_trial = {};
 
@@ -117,7 +118,7 @@ class Route {
   std::shared_ptr<ClientChannel> open_channel(Address address, std::optional<Address> via);
   void connect(Candidate& candidate, Instant now);
   void end_trial(Candidate& candidate, Instant now);
-  bool may_be_cut(const ClientChannel& channel, Instant now) const;
+  bool may_be_cut(const Candidate& candidate, Instant now) const;
   void try_another_way(Candidate& candidate, Instant now);
   void keep_ready(Address standby);
   bool follow(Address hint, Instant now);
