@@ -77,3 +77,17 @@ packets a second, and served only 3,000 to 9,000 calls. Handlers got 0.5 ms in e
 packets had taken. They now get as long as the rest of the turn took, up to 8 ms. With 2,100 real clients of ten calls each, 2%
 loss and half a busy core for the server, the medians of three rounds went from 10,600 to 17,700 calls a second, and from 4.2 to
 1.7 packets a call.
+
+## Adding groups at the peak
+
+[One check](outside-check.md#the-last-check) saw calls go unanswered for 12 s after two name groups were added. `bench_outages growth 120 SLOWNESS 1` stages a harsher order: eight servers of twelve pause for 3 s, and the
+groups and a processor are added as they resume. These are single runs, and no call failed in any.
+
+| Slowness | The last slow call ends, s | The same with no groups added |
+| --- | --- | --- |
+| 16 | 1.2 | 1.3 |
+| 24 | 2.1 | 3.4 |
+| 32, or about a quarter of a core each | 5.7 | 3.3 |
+
+So the stall was not reproduced, and adding groups made no consistent difference. With a quarter of a core, which is what the check's worst server had, there is little slack: an early form of [bypasses](bypasses.md) added
+some handshakes, and the same run then stayed behind until its load ended. A small extra load may therefore be cause enough, but that is a guess.

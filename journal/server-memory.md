@@ -129,3 +129,14 @@ The processors levelled off. The servers did not, although every cache with a fi
 - **The leaders' record of cached names.** It is cut back once it has doubled after a holder's first hour, so not before the second has ended.
 
 Neither was made smaller, since both are bounded and save round trips. The last third is within the profiles' noise, and was not found. A run of a day would tell.
+
+## A finer profile
+
+Nine minutes of such a load, with 7,189 jobs, were profiled with a sample for each 8 KiB. On the queue's leader, from the third minute on, write buffers made most of the difference. Two smaller holders grew:
+
+| Holder | In 5 minutes | Its bound |
+| --- | --- | --- |
+| Verdicts on capabilities | 0.44 MB | Ten idle minutes |
+| The scheduler's record of where similar jobs ran, in `run/warmth.cc` | 0.29 MB | 100,000 keys |
+
+The second would go on for hours at the steady hour's rate, by about 1.5 MiB in each. That is a part of the last third. The run was too short to find the rest.
