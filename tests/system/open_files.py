@@ -454,6 +454,13 @@ class OpenFilesCases(MountTest):
             self.do("|f.close()")
             self.assertEqual(self.cluster.text("cat", f"{self.name}/d/e/{name}"), text)
 
+    def test_a_lock_after_such_a_revocation_gives_the_latest_version(self):
+        shell("mkdir -p d/e; printf old > d/e/f", self.b)
+        self.do("import fcntl; f = open('d/e/f', 'r+b', 0)")
+        self.revoke_by_name()
+        shell("printf new 1<> d/e/f", self.b)
+        self.do("fcntl.lockf(f, fcntl.LOCK_EX)", "assert f.read() == b'new'", "f.close()")
+
     def test_so_does_the_present_folder(self):
         shell("mkdir -p d/e; printf old > d/e/f", self.b)
         self.do("os.chdir('d/e'); here = os.getcwd()")

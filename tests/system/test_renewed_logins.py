@@ -113,6 +113,29 @@ class RenewedLogins(ClusterTest):
         self.cluster.run("user", "renew", "oli")
         self.cluster.error("cat", noted)
 
+    @known_bug("a folder that is in the history during a renewal is not revoked")
+    def test_and_a_folder_that_is_restored_afterwards(self) -> None:
+        _, leaked = self.add("pat")
+        self.cluster.run("mkdir", "/shots", env=leaked)
+        noted = self.cluster.text("cap", "show", "/shots", env=leaked)
+        self.cluster.run("rm", "-r", "/shots", env=leaked)
+        self.cluster.run("user", "renew", "pat")
+        self.cluster.run("restore", "/users/pat/shots")
+        self.cluster.error("ls", noted)
+
+    def test_another_logins_task_there_saves_its_output(self) -> None:
+        cluster = self.cluster
+        self.add("quinn")
+        for folder in ("/users/quinn/a/b", "/signs"):
+            cluster.run("mkdir", "-p", folder)
+        script = "echo kept >out; cd /wick/signs; echo >began; until [ -e go ]; do sleep 0.05; done"
+        job = cluster.text("submit", "--cwd", "/users/quinn/a/b", "--output", "out", "--", "sh", "-c", script)
+        eventually(lambda: "began" in cluster.text("ls", "/signs"))
+        cluster.run("user", "renew", "quinn")
+        cluster.run("mkdir", "/signs/go")
+        cluster.run("wait", job)
+        self.assertEqual(cluster.text("cat", "/users/quinn/a/b/out"), "kept")
+
     def test_revoking_the_new_run_pass_still_ends_them(self) -> None:
         cluster = self.cluster
         bob, _ = self.add("bob")

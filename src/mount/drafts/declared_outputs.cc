@@ -84,13 +84,23 @@ Result<void> DeclaredOutputs::recognise_all(std::vector<Place> places) {
     if (may_cover(place.name)) names.insert(place.name);
   }
   std::map<PlaceKey, std::vector<std::string>> found;
+  std::map<uint64_t, Entry> folders;
   for (const std::string& name : names) {
     for (const auto paths = paths_by_name_.at(name); const std::string& path : paths) {
-      if (const auto folder = WICK_TRY(folder_at(path.substr(0, path.size() - name.size()))))
+      if (const auto folder = WICK_TRY(folder_at(path.substr(0, path.size() - name.size())))) {
         found[{folder->object, name}].push_back(path);
+        folders[folder->object].capability = *folder;
+      }
     }
   }
-  for (const Place& place : places) recognised_.erase(place.key());
+  for (const Place& place : places) {
+    recognised_.erase(place.key());
+    // The folder may have been revoked meanwhile, and the outputs get only one try.
+    Entry& own = place.parent->entry;
+    const auto present = folders.find(own.capability.object);
+    if (present != folders.end() && is_same_folder(own, present->second))
+      own.capability = present->second.capability;
+  }
   recognised_.merge(found);
   return {};
 }

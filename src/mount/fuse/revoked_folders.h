@@ -8,7 +8,8 @@
 namespace wick::mount {
 
 // Gives the folder, and those above it, the capabilities that their names now have. It blocks.
-void follow_revocations(const Client& client, const InodeRef& folder);
+// True if any has changed.
+bool follow_revocations(const Client& client, const InodeRef& folder);
 
 // Repeats `attempt` if it was refused for a capability of the folder, which may be null, that has a
 // successor.
@@ -18,8 +19,7 @@ auto past_revocations(const Client& client, InodeRef folder, const auto& attempt
     const Capability tried = folder->entry.capability;
     auto result = attempt();
     if (result || result.error().code != Code::bad_capability) return result;
-    follow_revocations(client, folder);
-    if (folder->entry.capability == tried) return result;
+    if (!follow_revocations(client, folder) && folder->entry.capability == tried) return result;
   }
   return attempt();
 }

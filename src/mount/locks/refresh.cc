@@ -3,6 +3,7 @@
 #include "client/claims/claimant.h"
 #include "mount/drafts/others_lines.h"
 #include "mount/fuse/open_files.h"
+#include "mount/fuse/revoked_folders.h"
 #include "protocol/claim.wick.h"
 
 namespace wick::mount {
@@ -28,11 +29,17 @@ void become_version(Tree& tree, Inode& inode, Entry entry) {
   ++tree.loop.counter("mount_files_refreshed_total");
 }
 
+Result<Leased<std::optional<Entry>>> look_up(Tree& tree, const Place& place) {
+  return past_revocations(tree.client, place.parent, [&] {
+    return tree.committer.lookup(tree.client, place.parent->entry.capability, place.name);
+  });
+}
+
 // Nothing if the inode is up to date.
 Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   const InodeRef parent = inode.parent;
   if (!parent || inode.displaced) return std::nullopt;
-  auto found = tree.committer.lookup(tree.client, parent->entry.capability, std::string(inode.entry.name));
+  auto found = look_up(tree, {parent, inode.entry.name});
   // A program can still lock other files once the directory of its log has gone.
   if (!found && (found.error().code == Code::not_found || found.error().code == Code::bad_capability))
     return std::nullopt;
@@ -103,8 +110,7 @@ bool may_have_rival(const Inode& inode) {
 Result<void> notice_displacement(Tree& tree, Inode& inode) {
   if (inode.parent && inode.entry.version != 0 && !(inode.writing && inode.writing->hides_entry)) {
     const Place place{inode.parent, inode.entry.name};
-    const Result<Leased<std::optional<Entry>>> found =
-        tree.committer.lookup(tree.client, place.parent->entry.capability, place.name);
+    const Result<Leased<std::optional<Entry>>> found = look_up(tree, place);
     if (!found && found.error().code != Code::not_found) return fail(found.error());
     const bool is_there =
         found && found->value && Inodes::serial_of(*place.parent, *found->value) == inode.serial;
@@ -155,7 +161,8 @@ Result<void> name_new_file(Tree& tree, Inode& inode) {
   // The winner's file may be gone again by the time that it is looked up.
   for (const Instant began = tree.loop.now();;) {
     if (!inode.parent) return {};
-    const Result<void> published = tree.publisher.publish_as_new(inode);
+    const Result<void> published =
+        past_revocations(tree.client, inode.parent, [&] { return tree.publisher.publish_as_new(inode); });
     if (published || published.error().code != Code::exists) return published;
     // An exclusive creator shares its file with plain openers, but never with another of its kind.
     if (writing.reservation && !WICK_TRY(is_still_reserved(tree.client, inode))) return published;
