@@ -1,5 +1,6 @@
 """The `wick` command, in a script that holds a lock on a mount."""
 
+import select
 import signal
 import subprocess
 import unittest
@@ -79,6 +80,16 @@ class Commands(MountTest):
         self.take_the_lock_away()
         self.wake()
         self.assertEqual(self.finish()[1], "second")
+
+    @known_bug("a command only warns if the mount that has lost its caller's lock is still stopped")
+    def test_nor_one_whose_mount_is_still_stopped(self):
+        # A new file counts as written, so its heirs could not exit while the mount is stopped.
+        (self.b / "lock").touch()
+        self.start(f"cd /; echo; read; $0 put - {self.name}/count < /dev/null; echo")
+        self.take_the_lock_away()
+        print(file=self.script.stdin, flush=True)
+        self.assertTrue(select.select([self.script.stdout], [], [], 60)[0])
+        self.assertEqual((self.b / "count").read_text(), "second")
 
     def test_a_stopped_mount_fails_no_command_that_has_no_lock(self):
         (self.b / "f").touch()
