@@ -11,6 +11,7 @@
 **Cost.** Up to two calls to the servers under a lock. A command that has inherited a file of a stopped mount waits 4 s at each end, and warns. It cannot fail then, since Linux does not show whether a FUSE file is locked.
 
 **What remains.** A loss during the command is reported, and not prevented. That would need the servers to tie a job's changes to its submitter's lock.
+A dead mount cannot say whether there was a lock, so the command goes on.
 A command that inherits no such file asks nobody. Asking every mount would let a stranger's stuck one delay it, and opening the working folder counts as a listing in a job.
 
 **Test.** `tests/system/test_commands_under_locks.py`.

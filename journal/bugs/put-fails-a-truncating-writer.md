@@ -6,8 +6,7 @@
 
 **Cause.** A synced draft now replaces only versions of its own file, and `put` made a new file, as a rename onto the name does. For the same reason, a lock on the file kept nobody out after a `put`.
 
-**Fix.** `put` saves as a `Rewrite`, so the name keeps its serial.
+**Fix.** None yet. `put` was made to save as a `Rewrite`, which keeps the serial. That cured both, and was undone. A lock brings every open version of its file on that mount up to date,
+so one SQLite query then returned 68 rows of the old database and 8,977 of the new. A loud failure is better. A new attempt must first refresh only the taker's versions.
 
-**Cost.** A new inode number no longer shows that `put` has saved a file.
-
-**Test.** `tests/system/test_put_beside_writers.py`.
+**Test.** `tests/system/test_put_beside_writers.py` has the expected failure, and the reader that the attempt broke.

@@ -78,12 +78,6 @@ Result<std::unique_ptr<Draft>> read_into_draft(const Client& client, Local& loca
   return draft;
 }
 
-// As with `>`, the name keeps its file, so that its locks and its other writers go on.
-NameOptions as_rewrite(Loop& loop, NameOptions options) {
-  options.rewrite = {.new_serial = loop.random_below(INT64_MAX) + 1};
-  return options;
-}
-
 class TreeSaver {
  public:
   TreeSaver(const Client& client, Progress& progress) : client_(client), progress_(progress) {}
@@ -214,7 +208,7 @@ class TreeSaver {
         action = WICK_TRY(draft->upload());
         drafts.push_back(std::move(draft));
       }
-      changes.push_back({local.path.filename(), std::move(action), as_rewrite(loop_, local.attributes())});
+      changes.push_back({local.path.filename(), std::move(action), local.attributes()});
       return {};
     };
     WICK_TRY(for_each(batch, kFileWidth,
@@ -267,8 +261,8 @@ Result<Entry> put_file(const Client& client, const Path& local, const Target& ta
   Local file{local};
   const std::unique_ptr<Draft> draft = WICK_TRY(read_into_draft(client, file, progress, true));
   const Upload upload = WICK_TRY(draft->upload());
-  const NameOptions attributes = as_rewrite(
-      client.session.loop(), !is_stdin && S_ISREG(file.status.st_mode) ? file.attributes() : NameOptions());
+  const NameOptions attributes =
+      !is_stdin && S_ISREG(file.status.st_mode) ? file.attributes() : NameOptions();
   Result<Entry> saved = fail(Code::is_directory);
   if (!target.names.empty()) saved = names.save(target, upload, attributes);
   if (saved || saved.error().code != Code::is_directory || is_stdin) return saved;

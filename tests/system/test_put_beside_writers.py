@@ -1,44 +1,43 @@
-"""`wick put` writes the file at a name, as `>` does."""
+"""`wick put` to a name whose file is open on a mount."""
 
-import fcntl
+import contextlib
 import os
 import unittest
 
+from cluster import known_bug
 from mounts import MountTest, shell
 
 
 class Put(MountTest):
-    def puts(self):
-        tree = self.cluster.scratch / self.a.name
-        tree.mkdir()
-        (tree / "f").write_text("put")
-        yield lambda: self.cluster.run("put", tree / "f", f"{self.name}/f")
-        (tree / "f").write_text("put again")
-        yield lambda: self.cluster.run("put", "-r", tree, self.name)
+    def put(self):
+        local = self.cluster.scratch / self.a.name
+        local.write_text("put")
+        self.cluster.run("put", local, f"{self.name}/f")
 
+    def test_a_reader_keeps_its_bytes_even_if_another_then_locks_the_name(self):
+        (self.b / "f").write_text("old")
+        with open(self.a / "f") as reader:
+            self.put()
+            shell("flock -s f true", self.a)
+            self.assertEqual(reader.read(), "old")
+
+    @known_bug("a lock shows another machine's rewrite to every reader of the file on its mount")
+    def test_so_it_does_after_a_rewrite(self):
+        (self.b / "f").write_text("old")
+        with open(self.a / "f") as reader:
+            (self.b / "f").write_text("new")
+            shell("flock -s f true", self.a)
+            seen = reader.read()
+        self.assertEqual(seen, "old")
+
+    @known_bug("a put fails a truncating writer that has synced, as a rename onto its name does")
     def test_a_truncating_writer_that_closes_later_replaces_its_version(self):
-        for put in self.puts():
-            with open(self.a / "f", "wb", buffering=0) as file:
-                file.write(b"one ")
-                os.fsync(file.fileno())
-                put()
-                self.assertIn("put", (self.b / "f").read_text())
-                file.write(b"two")
-            self.assertEqual((self.b / "f").read_text(), "one two")
-
-    def test_the_files_lock_still_keeps_others_out(self):
-        (self.a / "f").write_text("old")
-        with open(self.a / "f") as held:
-            fcntl.flock(held, fcntl.LOCK_EX)
-            for put in self.puts():
-                put()
-                with open(self.b / "f") as other:
-                    self.assertRaises(BlockingIOError, fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-    def test_a_hard_link_keeps_the_old_file(self):
-        shell("printf old > f; ln f other", self.a)
-        next(self.puts())()
-        self.assertEqual(shell("cat f other; test ! f -ef other", self.b), "putold")
+        with contextlib.suppress(OSError), open(self.a / "f", "wb", buffering=0) as file:
+            file.write(b"one ")
+            os.fsync(file.fileno())
+            self.put()
+            file.write(b"two")
+        self.assertEqual((self.b / "f").read_text(), "one two")
 
 
 if __name__ == "__main__":
