@@ -11,7 +11,7 @@ revokes the new passes once, which ends the jobs of all earlier ones, so it also
 
 **Left open.** Capabilities that were noted below a revoked directory go on working. Such a one is bit for bit that in a colleague's link, a hard link, a sealed
 copy or the history, so revoking the whole tree would end those too, and a sealed copy cannot be mended. To tell them apart, a capability would have to carry
-the generation of every directory above it, for which its 44 bytes have no room. [A later fix](renewal-leaves-noted-folders.md) pays that price for directories.
+the generation of every directory above it, for which its 44 bytes have no room. `test_what_a_thief_has_noted_below_the_root_ends` is expected to fail.
 
 **Cost.** A plain renewal gives up the user's queue, and others' links to the root.
 

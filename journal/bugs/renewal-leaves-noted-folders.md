@@ -1,16 +1,16 @@
-# A thief kept the folders below a renewed root
+# A thief keeps the folders below a renewed root
 
 **Found by** the project's own list of known issues.
 
-**Symptom.** With another login, and a capability or link that they had made meanwhile, they could read and change all later work in such a folder.
+**Symptom.** With another login, and a capability or link that they have made meanwhile, they can read and change all later work in such a folder.
 
-**Cause.** Only the root was revoked.
+**Cause.** Only the root is revoked.
 
-**Fix.** The renewal revokes each directory from the top down, before it lists it. Homes and the tree's own living links get the new capabilities.
+**What was tried.** [The patch](../renewing-logins-whole-tree.patch) revokes each directory from the top down, and mends the homes and the tree's own links. It took 5 s for 3,000
+directories on a busy machine, and shut the thief out of them.
 
-**Left open.** Files and sealed trees. Their bytes never change, so a thief learns nothing new, but can still destroy or revoke them. Revoking a file would also end its sealed copies and its history, which cannot be mended.
-The independent check of this fix found that a removed directory is not revoked either, and is the thief's again once it is restored. No step can revoke a removed directory yet.
+**Why it was undone.** Its independent check found that other logins then lost unfinished files and tasks anywhere in the tree, and a mapped file in silence, since
+[mounts do not wholly follow a revocation](revocation-ends-others-open-files.md). The user's own links came back dead from the history. And a folder that the thief had removed was theirs
+again once it was restored, as no step can revoke a removed directory. Those three must come first.
 
-**Cost.** Links from outside the root end, since nothing tells a colleague's from a thief's. A renewal lists the tree twice, and commits once for each directory. One that is killed can leave a link dead, which `wick fsck` lists.
-
-**Test.** `test_what_a_thief_has_noted_below_the_root_ends` and the two after it, in `tests/system/test_renewed_logins.py`.
+**Test.** `test_what_a_thief_has_noted_below_the_root_ends`, in `tests/system/test_renewed_logins.py`, is expected to fail.

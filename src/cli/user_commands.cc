@@ -14,7 +14,6 @@
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
 #include "client/names/custody.h"
-#include "client/names/tree_revocation.h"
 #include "node/local/node_folders.h"
 #include "protocol/outage.h"
 #include "wick/names.h"
@@ -133,14 +132,14 @@ Result<PresentRoot> present_root(Command& command, const Client& client, const p
 
 // As in a removal, a root is spared if it was a link, or is another user's too.
 Result<Capability> revoke_root(const Client& client, const std::string& name, const Capability& root) {
-  std::set<uint64_t> others_roots;
   for (const proto::Account& each : WICK_TRY(WICK_TRY(Admin::of(client)).accounts())) {
-    if (each.name() != name) others_roots.insert(each.root().directory());
     if (each.name() == name ? each.root().own() : each.root().directory() != root.object) continue;
     print_error("this user's root is shared, so it has not been revoked");
     return root;
   }
-  return revoke_tree(client, root, others_roots);
+  const Capability pass = WICK_TRY(admin_pass_of(client));
+  WICK_TRY(revoke_at_home(client.session, pass, root, client.deadline()));
+  return present_capability(client.session, pass, root.object, client.deadline());
 }
 
 }  // namespace

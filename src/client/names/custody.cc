@@ -25,17 +25,6 @@ Result<void> revoke_at_home(Session& session, const Capability& pass, const Capa
   return {};
 }
 
-Result<Capability> revive(Session& session, const Capability& pass, const Target& near,
-                          const Capability& dead, Instant deadline) {
-  proto::DeadEntry request;
-  request.set_directory(near.start.object);
-  request.set_name(near.names.back());
-  request.set_object(dead.object);
-  return Capability::from_wire(
-      WICK_TRY(proto::CustodyStub(session.kernel()).revive(pass, request, {deadline, dead.port}))
-          .capability());
-}
-
 Result<Capability> recover_capability(const Client& administrator, const Folder& folder,
                                       const Target& target) {
   const Capability pass = WICK_TRY(admin_pass_of(administrator));
@@ -54,7 +43,13 @@ Result<Capability> recover_capability(const Client& administrator, const Folder&
   const Target near{WICK_TRY(name_calls::resolve_parent(administrator, target)), {target.names.back()}};
   const Capability dead = WICK_TRY(Names(administrator).lookup(near)).capability;
   WICK_TRY(require_system(dead));
-  return revive(session, pass, near, dead, administrator.deadline());
+  proto::DeadEntry request;
+  request.set_directory(near.start.object);
+  request.set_name(target.names.back());
+  request.set_object(dead.object);
+  const Via via{administrator.deadline(), dead.port};
+  return Capability::from_wire(
+      WICK_TRY(proto::CustodyStub(session.kernel()).revive(pass, request, via)).capability());
 }
 
 }  // namespace wick

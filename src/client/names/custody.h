@@ -14,11 +14,6 @@ Result<Capability> present_capability(Session& session, const Capability& pass, 
 Result<void> revoke_at_home(Session& session, const Capability& pass, const Capability& directory,
                             Instant deadline);
 
-// Gives one name in `near.start`, which leads to that object, the present capability, and returns what it
-// holds.
-Result<Capability> revive(Session& session, const Capability& pass, const Target& near,
-                          const Capability& dead, Instant deadline);
-
 // A name works again, with the rights that it had, and the result is what it holds. A bare capability gives
 // the present one with every right, and no name changes. It may be from before a rekey that `folder` has had.
 Result<Capability> recover_capability(const Client& administrator, const Folder& folder,
