@@ -61,7 +61,7 @@ The independent check of this fix accepted only part of that.
 | Tell the servers that are left out | [Built](bugs/left-out-majority-goes-on.md). It must be on their disks, or a restart behind the partition would undo it |
 | An election is no break | [Built](bugs/visit-during-an-election-stops-the-cluster.md), unless its winner has just started. Without that exception, a restore within 3 s would pass |
 | A stamp that outlasts `chown` and a kill | [Built](bugs/original-data-counts-as-a-copy.md), on times of birth |
-| Seal a trial's points apart | Not built. It needs the operator's word, and a trial that then became the real cluster would have no witnesses. An era's number now names its heirs, which needs no word, and leaves only a visit while the cluster is down |
+| Seal a trial's points apart | Not built. It needs the operator's word, and a trial that then became the real cluster would have no witnesses. An era's number now names its first heir, which needs no word, and leaves only a visit while the cluster or that server is down |
 | A generation id | Not built. The test machine has the `vmgenid` driver, but no `/dev/vmclock0` or TPM from which to read a counter, and cannot be put back on a snapshot |
 | Tell a backup of 0.3.0 by its log's time of birth | Not built. It would also stop data that was only copied for the upgrade, which must open as it is |
 | Bound the stall after a power cut | Not built. For as long as B has promised not to go on without A, the death of A would stall B and C, which is the commoner fault |

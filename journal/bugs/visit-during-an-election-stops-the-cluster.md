@@ -6,7 +6,10 @@
 
 **Cause.** Each election counted as a break, in which changes might have been lost. And a point of a later era might have come from any absent server's recovery.
 
-**Fix.** An election is a break only if its winner has started since the last entry, as a server that goes back must. An era's number has a bit for each heir, so a point shows whether the absent servers alone can have begun it.
+**Fix.** An election is a break only if its winner has started since the last entry, as a server that goes back must. An era's number names its first heir, so a point is a copy's if that server has been heard in the old era since.
+
+**Wrong guesses.** The number first had a bit for each heir, and every heir had to be absent. An heir that had joined later was not in the old roster, so a real recovery passed for a trial, as the independent check of this fix found.
+Asking that none had been heard still failed one run in six, probably since a newcomer's bit can be another's.
 
 **Cost.** Eight bytes in a term's first entries. If a majority goes back within 3 s beside a server that runs on, only the witness is refused. Two recoveries within 67 ms are no longer ordered by the clock.
 

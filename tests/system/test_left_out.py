@@ -1,6 +1,6 @@
 """`wick recover` leaves out a majority, which it can reach although the heir cannot."""
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 
 
 class LeftOut(ClusterTest):
@@ -29,6 +29,19 @@ class LeftOut(ClusterTest):
         cluster.run("fault", "kill", "s0", "s1")
         cluster.run("node", "start", "s0", "s1", "--timeout", 2, status=None)
         self.assert_serves_nothing(cluster)
+
+    def test_going_back_warns_of_what_the_heir_has_done(self) -> None:
+        self.assertIn("they are paused", self.leave_out_the_majority().text("recover", "s0", "s1", "--yes"))
+
+    @known_bug("a left-out server that is its groups' only voter goes on serving")
+    def test_a_lone_heir_stops_when_it_is_left_out_in_turn(self) -> None:
+        cluster = self.new_cluster().up(processors=0, workstations=1)
+        cluster.run("fault", "partition", "s2,w0")
+        cluster.run("recover", "s2", "--yes")
+        cluster.run("recover", "s0", "s1", "--yes")
+        cluster.run("fault", "kill", "s0", "s1")
+        (cluster.dir / "points").unlink(missing_ok=True)
+        cluster.error("mkdir", "/lost", "--timeout", 10, env={"WICK_NODE": "w0"})
 
     def test_the_operator_can_go_back_to_it(self) -> None:
         cluster = self.leave_out_the_majority()

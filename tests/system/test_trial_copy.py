@@ -25,8 +25,11 @@ class TrialCopy(ClusterTest):
                                    lambda found: f"{found[1]}:{int(found[2]) + 1}", file.read_text()))
         self.trial = trial
 
-    def visit_the_copy(self) -> Cluster:
+    def recover_the_copy(self) -> None:
         self.trial.run("recover", *FOUNDERS, "--yes")
+
+    def visit_the_copy(self) -> Cluster:
+        self.recover_the_copy()
         self.trial.run("mkdir", "/tried")
         self.trial.run("down")
         laptop = self.new_cluster()
@@ -108,6 +111,22 @@ class TrialCopy(ClusterTest):
         self.real.run("up")
         self.real.run("fault", "kill", "s2")
         self.assert_is_refused_alone(self.visit_while_it_runs())
+
+    def test_it_does_stop_one_whose_absent_server_has_gone_on_with_a_newcomer(self) -> None:
+        def recover_twice() -> None:
+            for name in ("s0", "s1"):
+                shutil.rmtree(self.trial.dir / "nodes" / name)
+            self.trial.run("recover", "s2", "--yes")
+            self.trial.run("ticket", "server", "s3", "ticket")
+            self.trial.run("join", "ticket", "--address", "127.0.0.9:7777")
+            self.trial.run("recover", "s2", "s3", "--yes")
+
+        self.recover_the_copy = recover_twice
+        self.real.run("up")
+        self.real.run("fault", "kill", "s2")
+        laptop = self.visit_while_it_runs()
+        eventually(lambda: "has seen changes" in laptop.error("ls", "/", "--timeout", 2))
+        eventually(lambda: "has seen changes" in (self.real.nodes()["s0"]["waiting_for"] or ""))
 
     @known_bug("a machine that has been to a copy stops a cluster that was down meanwhile")
     def test_it_stops_nobody_else(self) -> None:

@@ -91,10 +91,9 @@ bool Disputes::may_have_lost(const Point& point) const {
   if (age < 0s) return true;
   const Instant made = host_.loop.now() - age;
   if (host_.whole_since < made) return false;
-  // Those that are missing may have been recovered without these.
-  uint64_t missing = 0;
-  for (const ServerId server : host_.peers.unheard_since(made)) missing |= heir_bit(server);
-  if (point.era > host_.era && (point.era & kHeirMask & ~missing) == 0) return true;
+  // One that is missing may have been recovered without these.
+  const auto began_it = [&](ServerId server) { return heir_mark(server) == heir_mark(point.era); };
+  if (point.era > host_.era && std::ranges::none_of(host_.peers.heard_since(made), began_it)) return true;
   const Semaphore::Held share = state_.share();
   Batch view = state_.view();
   bool was_served = false;

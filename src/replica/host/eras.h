@@ -21,10 +21,9 @@ inline uint64_t doubted_in(const Era& era, GroupId group) {
   return group < era.doubted_in_size() ? era.doubted_in(group) : 0;
 }
 
-// The low bits of an era's number say which servers may be its heirs, so that a point says it too.
-inline constexpr int kHeirBits = 12;
-inline constexpr uint64_t kHeirMask = (uint64_t{1} << kHeirBits) - 1;
-constexpr uint64_t heir_bit(ServerId server) { return uint64_t{1} << server % kHeirBits; }
+// The low bits of an era's number are those of its first heir's id, so that a point names that server.
+inline constexpr uint64_t kHeirMask = 0xffff;
+constexpr uint64_t heir_mark(uint64_t number) { return number & kHeirMask; }
 
 class Eras {
  public:

@@ -259,10 +259,10 @@ Duration Peers::absence(ServerId server) const {
   return found == peers_.end() ? Duration() : found->second.absence;
 }
 
-std::vector<ServerId> Peers::unheard_since(Instant time) const {
-  std::vector<ServerId> servers;
+std::vector<ServerId> Peers::heard_since(Instant time) const {
+  std::vector<ServerId> servers{self_};
   for (const auto& [server, peer] : peers_) {
-    if (is_listed(server) && peer.heard_at <= time) servers.push_back(server);
+    if (peer.heard_at > time) servers.push_back(server);
   }
   return servers;
 }

@@ -66,8 +66,8 @@ class Peers {
   Duration absence(ServerId server) const;
   bool has_heard(ServerId server) const;
   bool is_in_touch(ServerId server) const { return has_heard(server) && silence(server) < kLapse; }
-  // The listed servers that have not been heard since then, in this era.
-  std::vector<ServerId> unheard_since(Instant time) const;
+  // This server, and those that have been heard since then in this era.
+  std::vector<ServerId> heard_since(Instant time) const;
   // Whether the server there has been in touch for long enough to have compared its histories with this
   // one's.
   bool is_familiar(Address address) const;

@@ -222,14 +222,20 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
       plan.left_out.push_back({name.empty() ? fmt::format("#{}", id) : name, server.holdings.has_value()});
     }
   }
-  uint64_t number = ((latest + kernel_.loop().random_below(kSpread)) | kHeirMask) + 1;
-  for (const Found* heir : heirs) number |= heir_bit(heir->record.id());
-  plan.era.set_number(number);
+  const uint64_t number = ((latest + kernel_.loop().random_below(kSpread)) | kHeirMask) + 1;
+  plan.era.set_number(number | heir_mark(plan.era.heirs(0).id()));
+  // Servers of a later era have had majorities of their own.
+  const bool is_superseded = std::ranges::any_of(servers_ | std::views::values, [&](const Found& other) {
+    return other.holdings && std::ranges::all_of(heirs, [&](const Found* heir) {
+             return heir->holdings->era().number() < other.holdings->era().number();
+           });
+  });
   for (GroupId group = 0; group < std::min<uint32_t>(groups, kMostGroups); ++group) {
     RecoveryPlan::Group& fate = plan.groups.emplace_back(
         WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
     // The servers have gone on from old copies, so their latest entries say nothing of where the loss begins.
     if (!plan.witnesses.empty()) fate = {group, fate.source};
+    if (is_superseded) fate = {group, fate.source};
     fate.source.empty() ? plan.era.add_lost_groups(group) : plan.era.add_groups(group);
   }
   if (!plan.era.lost_groups().empty())
