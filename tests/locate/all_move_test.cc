@@ -103,6 +103,20 @@ TEST_P(AllMove, TheyFindEachOtherWithNoClient) {
   if (!found) GTEST_SKIP() << "expected failure: servers that all move with no running client stay apart";
 }
 
+TEST(AllMoveWithNoClient, OneWithNewSeedsFindsEveryOther) {
+  for (const uint64_t seed : seeds(12)) {
+    SCOPED_TRACE(seed);
+    SimCluster cluster(seed, {.workstations = 0});
+    cluster.run([&] {
+      cluster.loop().sleep_for(5s);
+      move_with_old_seeds(cluster, cluster.names(Role::server));
+      cluster.loop().sleep_for(2s);
+      cluster.restart("s0");
+      cluster.wait_until_serving(15s);
+    });
+  }
+}
+
 // Both must be down. Each then starts at the other's address, and under its name in the simulator.
 void swap_machines(SimCluster& cluster, const std::string& one, const std::string& other) {
   sim::Machine& spare = cluster.world().add_machine("spare");

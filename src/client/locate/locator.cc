@@ -337,11 +337,15 @@ class MapLocator final : public Locator, public kernel::ServerList {
   // them, or it would ask itself.
   void ask_a_seed_off_the_map() {
     std::vector<Address> seeds = search_.seeds();
-    std::erase_if(
-        seeds, [this](Address seed) { return find_server_at(*map_, seed) != nullptr || is_vacated(seed); });
-    if (seeds.empty()) return;
-    kernel_.hint(cluster_.port, seeds[loop_.random_below(seeds.size())]);
-    std::ignore = refresh(loop_.now() + kQueryPatience);
+    const auto is_known = [this](Address seed) {
+      return find_server_at(*map_, seed) != nullptr || is_vacated(seed);
+    };
+    std::erase_if(seeds, is_known);
+    // Once one is found this session is no longer lost, but the servers at the other seeds may still be.
+    for (bool found = true; found && !seeds.empty(); found = std::erase_if(seeds, is_known) > 0) {
+      kernel_.hint(cluster_.port, seeds[loop_.random_below(seeds.size())]);
+      std::ignore = refresh(loop_.now() + kQueryPatience);
+    }
   }
 
   Kernel& kernel_;
