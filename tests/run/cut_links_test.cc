@@ -48,8 +48,9 @@ TEST(CutProcessors, AServiceIsBackWithinFiveSecondsWhicheverLinkIsCut) {
   }
 }
 
-TEST(CutProcessors, NoTaskFailsForWantOfALeader) {
+void run_tasks_beside_a_cut_link(bool with_bypasses) {
   Studio::test_seeds({.processors = 2}, [&](Studio& studio) {
+    if (!with_bypasses) studio.drop_bypasses();
     studio.sleep(10s);
     GroupId group = kRunGroup + 1;
     while (studio.cluster.leader(group) == studio.cluster.leader(kRunGroup)) ++group;
@@ -65,7 +66,8 @@ TEST(CutProcessors, NoTaskFailsForWantOfALeader) {
       return std::ranges::count_if(jobs, [&](const Capability& job) { return studio.status_of(job) != 0; });
     };
     cut(studio, "p0", studio.cluster.leader(group), true);
-    EXPECT_EQ(failures_of_four(), 0);
+    // With no bypass, only a call shows that the link is cut.
+    EXPECT_TRUE(failures_of_four() == 0 || !with_bypasses);
     studio.sleep(30s);
     EXPECT_EQ(failures_of_four(), 0);
     studio.cluster.world().heal();
@@ -73,6 +75,10 @@ TEST(CutProcessors, NoTaskFailsForWantOfALeader) {
         studio.cluster.eventually([&] { return studio.processors_in(proto::ProcessorStatus::UP) == 2; }, 5s));
   });
 }
+
+TEST(CutProcessors, NoTaskFailsForWantOfALeader) { run_tasks_beside_a_cut_link(true); }
+
+TEST(CutProcessors, OneThatCannotReachALeaderIsGivenNoTasksUntilItCan) { run_tasks_beside_a_cut_link(false); }
 
 }  // namespace
 }  // namespace wick::test

@@ -25,6 +25,7 @@ TEST(FencedLocks, GoToTheRetryAtOnce) {
     studio.sleep(10s);
     ASSERT_EQ(holders->size(), 1U);
     SimCluster& cluster = studio.cluster;
+    studio.drop_bypasses();
     cluster.world().cut_link(cluster.machine(cluster.leader(kRunGroup)), cluster.machine(holders->front()));
     studio.sleep(3s);
     EXPECT_EQ(holders->size(), 2U);

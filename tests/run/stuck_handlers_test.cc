@@ -44,6 +44,7 @@ TEST(StuckHandlers, ThoseOfALostAttemptDoNotHoldUpItsRetry) {
     studio.sleep(10s);
     const std::string first(must(call(kWhere, 1s)).view());
     EXPECT_FALSE(call(kHang, 1s));
+    studio.drop_bypasses();
     cluster.world().cut_link(cluster.machine(cluster.leader(kRunGroup)), cluster.machine(first));
     studio.sleep(4s);
     EXPECT_NE(must(call(kWhere, 1s)).view(), first);

@@ -1,6 +1,7 @@
 #include "run/studio.h"
 
 #include "client/connect/admin.h"
+#include "kernel/wire/packet.h"
 
 namespace wick::test {
 
@@ -10,6 +11,12 @@ void Studio::test(uint64_t seed, const Shape& shape, const std::function<void(St
   Studio studio(seed, shape);
   studio.cluster.world().network() = network;
   studio.cluster.run([&] { body(studio); });
+}
+
+void Studio::drop_bypasses() {
+  cluster.world().network().drops = [](std::span<const uint8_t> datagram) {
+    return kernel::is_on_bypass(datagram.front());
+  };
 }
 
 Client Studio::add_user(const std::string& name) {

@@ -61,6 +61,9 @@ class Studio {
   size_t running() const { return running_; }
   size_t processors_in(proto::ProcessorStatus::State state);
 
+  // As beside servers of 0.3.0, nothing then leads round a cut link.
+  void drop_bypasses();
+
   Instant now() { return cluster.loop().now(); }
   void sleep(Duration time) { cluster.loop().sleep_for(time); }
   Duration random(Duration below) { return Duration(cluster.loop().random_below(below.count())); }

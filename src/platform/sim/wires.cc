@@ -88,6 +88,7 @@ void NetworkCard::send(Address from, Address to, std::span<const uint8_t> bytes)
   if (bytes.size() + 28 >
       (own_mtu != wires_.conditions.mtu_into.end() ? own_mtu->second : wires_.conditions.mtu))
     return;
+  if (wires_.conditions.drops != nullptr && wires_.conditions.drops(bytes)) return;
   if (wires_.random.chance(wires_.conditions.loss)) return;
   found->second->accept(from, to, bytes);
   if (wires_.random.chance(wires_.conditions.duplicate)) found->second->accept(from, to, bytes);

@@ -29,6 +29,7 @@ struct Network {
   uint64_t link_queue_bytes = 2 << 20;
   size_t mtu = 1500;                         // Larger packets vanish.
   std::map<uint32_t, size_t> mtu_into = {};  // By address, for the machines that differ.
+  bool (*drops)(std::span<const uint8_t> datagram) = nullptr;
 };
 
 class Machine {
