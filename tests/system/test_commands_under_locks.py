@@ -8,6 +8,9 @@ import unittest
 from cluster import WICK, known_bug
 from mounts import MountTest, shell
 
+# The leak check stops every thread at exit, and Linux cannot stop one that waits for a stopped mount.
+UNCHECKED = "env ASAN_OPTIONS=detect_leaks=0"
+
 
 class Commands(MountTest):
     shape = {"workstations": 2, "processors": 1}
@@ -85,7 +88,7 @@ class Commands(MountTest):
     def test_nor_one_whose_mount_is_still_stopped(self):
         # A new file counts as written, so its heirs could not exit while the mount is stopped.
         (self.b / "lock").touch()
-        self.start(f"cd /; echo; read; $0 put - {self.name}/count < /dev/null; echo")
+        self.start(f"cd /; echo; read; {UNCHECKED} $0 put - {self.name}/count < /dev/null; echo")
         self.take_the_lock_away()
         print(file=self.script.stdin, flush=True)
         self.assertTrue(select.select([self.script.stdout], [], [], 60)[0])
@@ -94,7 +97,8 @@ class Commands(MountTest):
     def test_a_stopped_mount_fails_no_command_that_has_no_lock(self):
         (self.b / "f").touch()
         mount, folder = self.new_mount("w0")
-        script = f"exec 3< {folder}/f; kill -STOP {mount.process.pid}; exec $0 mkdir {self.name}/made"
+        script = (f"exec 3< {folder}/f; kill -STOP {mount.process.pid}; "
+                  f"exec {UNCHECKED} $0 mkdir {self.name}/made")
         subprocess.run(["bash", "-c", script, WICK], env=self.cluster.env, check=True, timeout=60,
                        capture_output=True)
         self.assertTrue((self.b / "made").is_dir())
