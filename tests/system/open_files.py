@@ -157,7 +157,7 @@ class OpenFilesCases(MountTest):
                 self.check(f="later")
 
     def test_so_does_any_change_that_has_been_closed(self):
-        for change in ("printf news > f", "printf news | dd of=f conv=notrunc status=none"):
+        for change in ("printf news > f", "printf news | dd of=f bs=4096 conv=notrunc status=none"):
             shell("printf good > f", self.b)
             self.do("|idle = open('f', 'r+b')", f"sh({change!r})")
             self.check(f="news")
