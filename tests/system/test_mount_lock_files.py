@@ -282,9 +282,12 @@ class LostLocks(MountTest):
         self.assertEqual(bystander("os.mkdir('one')"), "ok")
         self.assertEqual(holder("f = open('lock', 'r+'); fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
         self.assertEqual(bystander("d = os.open('one', os.O_RDONLY); os.utime(d)"), "ok")
+        # A mount sends no change once it knows that the servers are silent, so one must be under way.
+        bystander.begin("while True: os.utime(d)")
+        self.assertTrue(bystander.is_waiting())
         self.cluster.run("fault", "partition", "s0,s1,s2", "--one-way")
         self.addCleanup(self.cluster.run, "fault", "heal")
-        self.assertEqual(bystander("os.utime(d)"), "ETIMEDOUT")
+        self.assertEqual(bystander.answer(), "ETIMEDOUT")
         self.cluster.run("fault", "heal")
         eventually(lambda: bystander("os.listdir()") == "ok")
         for _ in range(2):

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import Word, children, eventually, known_bug
-from mounts import MountTest, failing_with, shell
+from mounts import MountTest, shell
 from test_mount_locks import Holder
 
 
@@ -120,12 +120,14 @@ class PathsTest(MountTest):
         (self.b / "f").write_text("text")
         mount, folder = self.new_mount("w0", "--timeout", "3s")
         mount.statuses.append(123)
-        with open(folder / "f") as file:
-            os.fchmod(file.fileno(), 0o640)
-            self.cluster.run("fault", "partition", "s0,s1,s2,w1,p0", "--one-way")
-            self.addCleanup(self.cluster.run, "fault", "heal")
-            with failing_with(self, errno.ETIMEDOUT):
-                os.fchmod(file.fileno(), 0o600)
+        changer = Holder(self, folder)
+        self.assertEqual(changer("f = os.open('f', os.O_RDONLY); os.fchmod(f, 0o640)"), "ok")
+        # A mount sends no change once it knows that the servers are silent, so one must be under way.
+        changer.begin("while True: os.fchmod(f, 0o600); os.fchmod(f, 0o640)")
+        self.assertTrue(changer.is_waiting())
+        self.cluster.run("fault", "partition", "s0,s1,s2,w1,p0", "--one-way")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.assertEqual(changer.answer(), "ETIMEDOUT")
 
     def start_until(self, command: list[Word], cwd: Path | str, state: str) -> "subprocess.Popen[bytes]":
         process = subprocess.Popen(list(map(str, command)), cwd=cwd, stderr=subprocess.DEVNULL)
