@@ -29,7 +29,7 @@ enum class Gate : ProtocolVersion {
   link_mending = 5,
   // A renewal records the root of the new login.
   renewed_roots = 5,
-  // A claim records its holder's pass.
+  // A claim records its holder's pass, and a pending version is kept after its directory's revocation.
   passes_in_claims = 5,
   // A fleet does not admit a name or an address again that has been expelled from it.
   fleet_bans = 5,

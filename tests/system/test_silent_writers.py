@@ -35,6 +35,20 @@ class SilentWriters(MountTest):
             mount.process.send_signal(signal.SIGSTOP)
             self.assertEqual((self.b / "frame").read_text(), "" if last_close else "old")
 
+    def test_a_closed_file_is_kept_if_its_folder_is_revoked_before_the_servers_name_it(self):
+        (self.b / "frame").write_text("old")
+        mount, folder = self.new_mount("w0")
+        writer = Holder(self, folder)
+        self.assertEqual(writer("f = open('frame', 'wb', 0); f.write(b'new'); os.close(os.dup(f.fileno()))"),
+                         "ok")
+        self.cluster.run("cap", "revoke", self.name)
+        mount.process.kill()
+        mount.process.wait()
+        self.assertEqual(self.cluster.text("cat", f"{self.name}/frame"), "old")
+        past = self.cluster.json("history", f"{self.name}/frame")
+        kept = [self.cluster.text("cat", each["capability"]) for each in past if each["unfinished"]]
+        self.assertEqual(kept, ["new"])
+
     @unittest.skipUnless(WAITS_FOR_PAGES, "this kernel does not show the death")
     def test_a_killed_writer_with_only_a_mapping_leaves_the_old_version(self):
         thread = "threading.Thread(target=time.sleep, args=[600]).start(); "

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/gates.h"
 #include "protocol/lock_ranges.h"
 #include "protocol/revoked_lock.h"
 #include "servers/directory/keys.h"
@@ -66,7 +67,11 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
     Steps steps(names, transaction, format);
     Result<void> named = steps.run(step);
     if (!named && named.error().code != Code::busy) {
-      // The name has changed since, so the version can only go into its history.
+      // The name has changed since, or its directory has been revoked, so the version can only go into its
+      // history.
+      const auto directory = find_directory(transaction, step.object());
+      if (directory && is_open(Gate::passes_in_claims, transaction.version()))
+        step.set_generation(directory->generation());
       step.clear_if_version();
       step.mutable_put()->set_unfinished(true);
       named = steps.run(step);
