@@ -9,7 +9,7 @@
 **Fix.** A call that is refused for its folder's capability looks the folders up again from the mount's root, and is repeated if the same directory now has another. That takes no authority which the mount lacks.
 
 **Wrong guesses.** The first fix missed the lookups under a lock, and declared outputs, as the independent check of it found. SQLite then failed, and so did tasks that had only their end to come.
-A file that is already a pending version still fails, as `test_and_a_file_that_it_still_has_open` shows.
+It also missed [pending versions](revocation-ends-pending-versions.md).
 
 **Cost.** A refused call costs one lookup for each folder above it.
 

@@ -454,6 +454,23 @@ class OpenFilesCases(MountTest):
             self.do("|f.close()")
             self.assertEqual(self.cluster.text("cat", f"{self.name}/d/e/{name}"), text)
 
+    def test_so_do_files_that_are_only_mapped_or_have_been_closed_once(self):
+        shell("mkdir -p d/e", self.b)
+        closed_once = "f.write(b'new'); os.close(os.dup(f.fileno()))"
+        mapped = "f.truncate(3); m = mmap.mmap(f.fileno(), 3); f.close()"
+        for name, before, after in (
+                ("mapped", mapped, "m[:] = b'new'; m.close()"),
+                ("closed", closed_once, "f.close()"),
+                ("written", closed_once, "os.pwrite(f.fileno(), b'n', 0); f.close()"),
+                ("synced", closed_once, "os.pwrite(f.fileno(), b'n', 0); os.fsync(f); f.close()")):
+            with self.subTest(name):
+                self.do(f"|f = open('d/e/{name}', 'w+b', 0); {before}")
+                # After this look, the mount must ask whether the servers have named the file.
+                shell(f"stat d/e/{name} || true", self.b)
+                self.revoke_by_name()
+                self.do(f"|{after}")
+                self.assertEqual(self.cluster.text("cat", f"{self.name}/d/e/{name}"), "new")
+
     def test_a_lock_after_such_a_revocation_gives_the_latest_version(self):
         shell("mkdir -p d/e; printf old > d/e/f", self.b)
         self.do("import fcntl; f = open('d/e/f', 'r+b', 0)")

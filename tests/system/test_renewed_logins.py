@@ -85,7 +85,6 @@ class RenewedLogins(ClusterTest):
         cluster.run("wait", job)
         self.assertEqual(cluster.text("cat", "/users/quinn/out"), "kept")
 
-    @known_bug("a file that has been closed once cannot be named after its folder's revocation")
     def test_and_a_file_that_it_still_has_open(self) -> None:
         cluster = self.cluster
         self.add("rae")
@@ -96,7 +95,8 @@ class RenewedLogins(ClusterTest):
         eventually(lambda: "began" in cluster.text("ls", "/cues"))
         cluster.run("user", "renew", "rae")
         cluster.run("mkdir", "/cues/go")
-        self.assertEqual(cluster.run("wait", job, status=None).returncode, 0)
+        cluster.run("wait", job)
+        self.assertEqual(cluster.text("cat", "/users/rae/out").split(), ["a", "b"])
 
     def test_revoking_the_new_run_pass_still_ends_them(self) -> None:
         cluster = self.cluster

@@ -202,8 +202,12 @@ void Publisher::stamp_if_late(Inode& inode) {
 
 // The servers name a pending version when this mount is silent, although its file may still be open.
 Result<void> Publisher::notice_naming(Inode& inode) {
-  if (const auto named = WICK_TRY(inode.writing->pending_version->named_by_servers()))
-    build_on(inode, *named);
+  const std::optional<Entry> named = WICK_TRY(past_revocations(client_, inode.parent, [&] {
+    PendingVersion& pending = *inode.writing->pending_version;
+    if (inode.parent) pending.renew_capability(inode.parent->entry.capability);
+    return pending.named_by_servers();
+  }));
+  if (named) build_on(inode, *named);
   return {};
 }
 
