@@ -14,4 +14,6 @@
 
 **Cost.** Such a job cannot seal or execute such a file, and its static programs get `ENOSYS`.
 
-**Test.** `test_it_counts_while_it_waits_in_a_socket` in `tests/system/test_memory_meter.py`. The one before it is expected to fail.
+**Undone.** That fix [broke ordinary programs](memory-limit-refuses-a-memfd.md), and [so did the next](memory-meter-shifts-a-peek.md). The bug is open.
+
+**Test.** `test_it_counts_while_it_waits_in_a_socket` in `tests/system/test_memory_meter.py` is expected to fail, as is the one before it.

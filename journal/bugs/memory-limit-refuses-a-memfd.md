@@ -6,14 +6,10 @@
 
 **Cause.** [An earlier fix](memfd-in-a-socket-escapes-the-limit.md) refused the call, so that no such file could hide in a socket.
 
-**Fix.** The call is allowed again. Linux says how many descriptors wait in each socket. If that does not fall between two searches, the keeper peeks at the messages and counts the files.
+**Fix.** The call is allowed again. A search of sockets came with that, but [was taken out](memory-meter-shifts-a-peek.md).
 
 **Options that lost.** The keeper could make each file itself, by seccomp's notices, and keep a copy. But only a lock on the file would tell it when the job has let go, and programs lock such files themselves. An inotify watch tells that, but gives no size.
 
-**Cost.** If several such messages wait unread, the socket has a peek offset for some microseconds, which a `MSG_PEEK` by the job would meet. Other reads do not.
+**Cost.** A `memfd` that waits in a socket goes uncounted again.
 
-**Wrong guess.** At first the number had to stay the same, and an independent check hid 800 MiB in a growing queue.
-
-**Open.** A connection that has not been accepted cannot be peeked at.
-
-**Test.** `test_a_memfd_can_be_sealed_and_executed` in `tests/system/test_memory_meter.py`, and those on either side of it.
+**Test.** `test_a_memfd_can_be_sealed_and_executed` in `tests/system/test_memory_meter.py`.

@@ -16,7 +16,6 @@
 #include "platform/linux/read_file.h"
 #include "servers/process/sandbox/proc_folders.h"
 #include "servers/process/sandbox/system.h"
-#include "servers/process/sandbox/waiting_descriptors.h"
 
 namespace wick::process {
 namespace {
@@ -55,11 +54,6 @@ bool borrows_parents_memory(const LiveThread& thread) {
   return syscall(SYS_kcmp, std::stoi(thread.folder.filename()), parent, KCMP_VM, 0, 0) == 0;
 }
 
-std::string name_of(const fs::path& descriptor) {
-  std::error_code closed;
-  return fs::read_symlink(descriptor, closed);
-}
-
 uint64_t growth_of_segments(const proto::Plan& plan) {
   uint64_t growth = 0;
   for (const proto::Plan::Segment& segment : plan.segments()) {
@@ -77,35 +71,18 @@ MemoryMeter::MemoryMeter(proto::Plan plan) : plan_(std::move(plan)) {
   if (struct stat status{}; fstat(sample.get(), &status) == 0) nameless_device_ = status.st_dev;
 }
 
-// The name comes first, because `stat` on a file of the name space may wait for the servers.
-void MemoryMeter::count_if_memory_file(const fs::path& descriptor, const std::string& name) {
-  struct stat status{};
-  if (name.starts_with("/memfd:") && stat(descriptor.c_str(), &status) == 0 &&
-      status.st_dev == nameless_device_)
-    memory_files_[status.st_ino] = status.st_blocks * kBlock;
-}
-
 void MemoryMeter::find_memory_files() {
   memory_files_.clear();
-  const auto before = std::exchange(waiting_in_sockets_, {});
   for (const LiveThread& thread : live_threads()) {
     std::error_code error;
     for (fs::directory_iterator at(thread.folder / "fd", error), end; at != end; at.increment(error)) {
-      const std::string name = name_of(at->path());
-      count_if_memory_file(at->path(), name);
-      if (!name.starts_with("socket:")) continue;
-      const std::string number = at->path().filename();
-      const std::pair socket(
-          name, number_after(read_file(AT_FDCWD, thread.folder / "fdinfo" / number), "\nscm_fds:"));
-      // A socket that is being read is left alone.
-      if (socket.second == 0 || !waiting_in_sockets_.insert(socket).second || !before.contains(name) ||
-          before.at(name) > socket.second)
-        continue;
-      const auto process = static_cast<pid_t>(number_after(thread.status, "\nTgid:"));
-      visit_waiting_descriptors(process, std::stoi(number), socket.second, [this](int copy) {
-        const fs::path own = "/proc/self/fd/" + std::to_string(copy);
-        count_if_memory_file(own, name_of(own));
-      });
+      // The name comes first, because `stat` on a file of the name space may wait for the servers.
+      std::error_code closed;
+      struct stat status{};
+      if (fs::read_symlink(at->path(), closed).native().starts_with("/memfd:") &&
+          stat(at->path().c_str(), &status) == 0 && status.st_dev == nameless_device_) {
+        memory_files_[status.st_ino] = status.st_blocks * kBlock;
+      }
     }
   }
 }

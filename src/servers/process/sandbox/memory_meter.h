@@ -7,7 +7,6 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <filesystem>
 #include <map>
 
 #include "servers/process/plan.pb.h"
@@ -27,14 +26,11 @@ class MemoryMeter {
   uint64_t measure_exactly() const;
   uint64_t in_mappings(const std::string& maps) const;
   uint64_t outside_processes() const;
-  void count_if_memory_file(const std::filesystem::path& descriptor, const std::string& name);
   void find_memory_files();
 
   proto::Plan plan_;
   dev_t nameless_device_ = 0;               // Of shared memory that is in no folder.
   std::map<ino_t, uint64_t> memory_files_;  // The size in memory of each `memfd` that is open.
-  // Each socket that had descriptors to be received at the last search, and how many.
-  std::map<std::string, uint64_t> waiting_in_sockets_;
   uint64_t measurements_ = 0;
   uint64_t peak_ = 0;
 };
