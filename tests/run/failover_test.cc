@@ -1,5 +1,6 @@
 // What the loss of the queue's leader costs those who are waiting for jobs. Times are virtual.
 #include "run/studio.h"
+#include "wick/service.h"
 
 namespace wick::test {
 namespace {
@@ -26,6 +27,36 @@ TEST_P(QueueFailover, AJobThatEndsJustAfterItIsReportedWithin350Milliseconds) {
     EXPECT_EQ(studio.executions(job), 1);
   };
   Studio::test(GetParam(), shape, lose_leader, {.loss = 0.02});
+}
+
+// A destroy commits twice, and the hand-over comes between the two commits of some.
+TEST_P(QueueFailover, ADestroyThatGivesADefiniteErrorHasKilledNothing) {
+  const auto stop_leader = [](Studio& studio) {
+    SimCluster& cluster = studio.cluster;
+    studio.sleep(5s);
+    const std::string leader = cluster.leader(kRunGroup);
+    cluster.on("w0", [](Client& client) { EXPECT_OK(Jobs(client).pool()); });
+    studio.drop_bypasses();
+    for (const std::string& server : cluster.names(Role::server))
+      if (server != leader) cluster.world().cut_link(cluster.machine("w0"), cluster.machine(server));
+    size_t refused = 0;
+    const auto destroy_one = [&] {
+      const Capability job = studio.submit(lasting(0s), {.paused = true});
+      Result<void> destroyed;
+      cluster.on("w0", [&](Client& client) {
+        destroyed = object::destroy(client.session.kernel(), job, client.session.loop().now() + 1s);
+      });
+      if (destroyed || destroyed.error().code == Code::outcome_unknown) return;
+      ++refused;
+      EXPECT_EQ(must(studio.jobs().status(job)).counts(proto::WAITING), 1) << destroyed.error().message;
+    };
+    Threads callers(cluster.loop());
+    callers.spawn([&] { cluster.on(leader, [&](Client&) { cluster.node(leader)->leave(); }); });
+    for (; cluster.leader_now(kRunGroup) == leader; studio.sleep(2ms)) callers.spawn(destroy_one);
+    callers.join();
+    EXPECT_GT(refused, 0U);
+  };
+  Studio::test(GetParam(), {}, stop_leader, {.delay = 5ms});
 }
 
 TEST(QueueFailoverInALargePool, TheFewFreeProcessorsAreFoundWithoutWaitingForTheirPulses) {

@@ -87,14 +87,18 @@ Result<proto::Nothing> JobService::destroy(Call& call) {
   const auto [farm, job] = WICK_TRY(subject(call));
   const auto interrupted =
       fail(Code::outcome_unknown, "the job is being killed, but has not been destroyed yet");
-  if (!job->finished()) {
+  const bool kills = !job->finished();
+  if (kills) {
     WICK_TRY(farm->steering.kill(job, "destroyed"));
     if (!farm->journal.sync()) return interrupted;
     farm->jobs.wait(*job, [&] { return job->finished(); }, context_.loop().now() + kLongestWait);
     if (!job->finished()) return interrupted;
   }
   if (!job->record.forgotten()) farm->jobs.forget(*job);
-  return farm->journal.answer(call, proto::Nothing{});
+  Result<proto::Nothing> answered = farm->journal.answer(call, proto::Nothing{});
+  // A refusal of this commit would tell the caller that the kill has not happened either.
+  if (!answered && kills) return interrupted;
+  return answered;
 }
 
 Result<proto::Granted> JobService::submit(Call& call, const proto::Submission& submission) {
