@@ -6,7 +6,7 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-from cluster import ClusterTest
+from cluster import ClusterTest, known_bug
 
 
 def tar_with_hard_link(original: str, link: str) -> bytes:
@@ -64,6 +64,16 @@ class Backup(ClusterTest):
         self.assertEqual(self.cluster.json("stat", "/old/scan")["modified"], -86400_250_000_000)
         with tarfile.open(fileobj=io.BytesIO(self.cluster.run("export", "/old").stdout)) as tar:
             self.assertEqual(tar.getmember("./scan").mtime, header.mtime)
+
+    @known_bug("libarchive has no negative time whose whole part is 0")
+    def test_so_does_one_in_the_last_second_of_1969(self) -> None:
+        stream = io.BytesIO()
+        with tarfile.open(fileobj=stream, mode="w") as tar:
+            header = tarfile.TarInfo("scan")
+            header.mtime = -0.5
+            tar.addfile(header)
+        self.cluster.run("import", "-", "/eve", input=stream.getvalue())
+        self.assertEqual(self.cluster.json("stat", "/eve/scan")["modified"], -500_000_000)
 
     def test_a_tree_comes_back_whole_in_another_cluster(self) -> None:
         top = self.make_tree("original")

@@ -3,6 +3,7 @@
 import select
 import signal
 import subprocess
+import sys
 import unittest
 
 from cluster import WICK, known_bug
@@ -80,6 +81,14 @@ class Commands(MountTest):
     @known_bug("a command that has inherited no file of the mount knows nothing of its caller's lock")
     def test_nor_does_a_command_that_has_not_inherited_the_lock(self):
         self.start("echo; read; $0 put - count", "--close")
+        self.take_the_lock_away()
+        self.wake()
+        self.assertEqual(self.finish()[1], "second")
+
+    @known_bug("the client libraries know nothing of their caller's lock")
+    def test_nor_does_a_library_call(self):
+        save = f'import wick; wick.connect().save("{self.name}/count", b"late")'
+        self.start(f"echo; read; {sys.executable} -c '{save}'")
         self.take_the_lock_away()
         self.wake()
         self.assertEqual(self.finish()[1], "second")

@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 
-from cluster import WICK, eventually
+from cluster import WICK, eventually, known_bug
 from mounts import Mount, MountTest, shell
 
 
@@ -94,6 +94,14 @@ class Copies(MountTest):
         self.cluster.start("get", f"{self.name}/large", "link", stderr=subprocess.DEVNULL,
                            wrapper=["prlimit", "--fsize=1000000", "--core=0"]).wait()
         self.assertEqual((self.cluster.scratch / "real").stat().st_size, 4)
+
+    @known_bug("a get that must write in place leaves a mixture at SIGKILL")
+    def test_a_killed_one_leaves_it_old_or_new(self):
+        (self.a / "short").write_text("new")
+        shell("printf 'old and long' > kept; ln kept alias; ln -s kept pointer", self.cluster.scratch)
+        killer = ["strace", "-fqo", "/dev/null", "-e", "inject=ftruncate:signal=KILL"]
+        self.cluster.start("get", f"{self.name}/short", "pointer", wrapper=killer).wait()
+        self.assertIn((self.cluster.scratch / "kept").read_text(), ("old and long", "new"))
 
     def test_a_backup_keeps_every_time(self):
         self.cluster.run("mkdir", f"{self.name}/d")

@@ -154,6 +154,15 @@ class Filters(MountTest):
             run.wait()
             self.assertEqual((self.a / "out").read_text(), text, last)
 
+    @known_bug("a source that the job has made cannot be told from its scratch file")
+    def test_even_if_the_job_has_made_that_source(self):
+        (self.a / "out").write_text("old")
+        run = self.start("printf only > in; (echo; sleep 600) | (trap '' TERM; read; text=$(cat in); "
+                         "{ echo; cat; printf $text >&4; } 4> out; rm in)")
+        run.terminate()
+        run.wait()
+        self.assertEqual({each.name: each.read_text() for each in self.a.iterdir()}, {"out": "only"})
+
     def test_but_not_one_that_another_stage_clears_up_beside(self):
         for name in "out", "scratch":
             (self.a / name).write_text("old")

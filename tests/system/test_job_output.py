@@ -216,6 +216,11 @@ class Reports(ClusterTest):
     def test_and_through_a_shell_function(self):
         self.assertEqual(self.outputs_of_jobs("f() { wick submit sh; :; }; echo echo ran | f"), ["ran"])
 
+    @known_bug("dash's here-document is a pipe that cannot be told from a loop's list")
+    def test_and_from_a_here_document_of_dash(self):
+        outputs = self.outputs_of_jobs("dash -c 'wick submit sh << END\necho ran\nEND\n:'")
+        self.assertEqual(outputs, ["ran"])
+
     @known_bug("behind a wrapper, all of a submitted job's input must fit in its pipe")
     def test_small_writes_pass_through_a_wrapper_too(self):
         script = "dd if=/dev/zero bs=2100 count=400 status=none | timeout 99 wick submit -- wc -c || :"

@@ -96,3 +96,16 @@ class RetriedLogs(MountTest):
             script = f"{step}; [ $WICK_ATTEMPT = 2 ] || exit 1; echo second >> log"
             statuses.append(self.job(script, "--output=log", "--retries=1", status=None).returncode)
         self.assertEqual(statuses, [125] * 3)
+
+    @known_bug("a stamp that came before a log's first line cannot be told from a cache")
+    def test_and_one_that_came_before_the_first_line(self):
+        script = f"[ -e new ] || {{ echo x > new; {FIRST}; exit 1; }}; echo second >> log"
+        status = self.job(script, "--output=log", "--retries=1", status=None).returncode
+        self.assertEqual(status, 125)
+
+    @known_bug("a stamp that did not fit in the trail is missed if the retry changes as many names")
+    def test_and_one_after_many_files_if_the_retry_makes_more(self):
+        script = (f"echo head >> log; {MANY}; [ -e new ] || {{ {FIRST}; touch new; exit 1; }}; "
+                  "touch a b c; echo second >> log")
+        status = self.job(script, "--output=log", "--retries=1", status=None).returncode
+        self.assertEqual(status, 125)

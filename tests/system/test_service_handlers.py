@@ -1,13 +1,14 @@
 """How a Python service runs its handlers: their queue, their threads, and the service's end."""
 
 import os
+import signal
 import subprocess
 import sys
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from unittest import mock
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 import wick
 
@@ -19,6 +20,22 @@ service = wick.Service(wick.connect(), sys.argv[1])
 def handle(object, rights, op, payload):
     service.stop()
     return bytes(60_000_000)
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
+STOPS_IN_A_HANDLER = """
+import os, signal, sys, threading, wick
+w = wick.connect()
+service = wick.Service(w, sys.argv[1])
+def handle(object, rights, op, payload):
+    if op:
+        signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
+        try:
+            w.save("/state", b"old")
+        finally:
+            os._exit(0)
+    return b"old"
 print(service.capability(), flush=True)
 service.serve(handle)
 """
@@ -110,6 +127,25 @@ class Handlers(ClusterTest):
 
     def test_a_newer_instance_on_the_same_connection_takes_over(self) -> None:
         self.check_move(self.connect())
+
+    @known_bug("a handler that was paused goes on after another instance has taken its port")
+    def test_a_paused_handler_changes_nothing_after_its_successor(self) -> None:
+        def save(*call):
+            self.w.save("/state", b"new")
+            return b"new"
+        program = self.enterContext(subprocess.Popen([sys.executable, "-c", STOPS_IN_A_HANDLER, self.key],
+                                                     env=self.cluster.env, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(program.kill)
+        self.capability = program.stdout.readline().strip()
+        self.first_call()
+        self.threads.submit(self.w.call, self.capability, 1)
+        os.waitid(os.P_PID, program.pid, os.WSTOPPED)
+        self.serve(save)
+        self.w = self.connect()  # It has no channel to the stopped instance.
+        self.assertEqual(self.first_call(), b"new")
+        program.send_signal(signal.SIGCONT)
+        program.wait(60)
+        self.assertEqual(self.cluster.text("cat", "/state"), "new")
 
     def test_the_last_reply_arrives_though_the_program_ends_with_serve(self) -> None:
         with subprocess.Popen([sys.executable, "-c", ENDS_WITH_SERVE, self.key], env=self.cluster.env,
