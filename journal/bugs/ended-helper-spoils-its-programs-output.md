@@ -18,6 +18,7 @@
 
 **Still open** for a helper that is a program of its own, whose calls are those of that loop.
 
-**Cost.** A look in `/proc` at a parent's live helpers when it closes the file.
+**Cost.** A look in `/proc` at a parent's live helpers when it closes the file. And a fork's SIGTERM from outside now publishes half a file if the parent closes that before it fails, as `with` and a shell's
+redirection do. At that close nothing tells it from `Pool.terminate()`. The independent check of the tests found this, and it has an expected failure.
 
 **Test.** `tests/system/test_mount_ended_writers.py`.

@@ -12,7 +12,8 @@ as another machine's rename already did. And after a writer's close, the death o
 
 **What remains.** Without a rename, other machines still wait for such workers. An inherited descriptor may be meant for a child that has yet to write.
 
-**Cost.** A job's close waits for a commit if another program has the file open.
+**Cost.** A job's close waits for a commit if another program has the file open. A closed header is published if the fork that was to add the rest dies before its first write, which has an expected failure.
+Counting only crashes would mend a part of that. But a pool's worker that crashed on a later shot would then undo every file that it had inherited, long after their closes had succeeded.
 
 **A wrong guess** was that any such heir is idle. The independent check of the fix had a header published whose body a subshell was to write. Neither rule for heirs now holds for a standard output, or while a writer has the file.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Its descriptors were from before and after another machine's save, and so on two inodes. Each got a draft, and those were saved in any order.
 
-**Fix.** Under a lock, one inode's draft is saved before the other gets one. A read through the other descriptor can still miss an unsaved write, and edits through both give `ESTALE`.
+**Fix.** Under a lock, one inode's draft is saved before the other gets one. Reads and edits through both [took another fix](holder-misses-its-own-writes.md).
 
 **Cost.** A save at each change of descriptor, which a reader that takes no lock can see.
 

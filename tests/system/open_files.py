@@ -127,6 +127,21 @@ class OpenFilesCases(MountTest):
             self.assertEqual(self.sees("open('log').read()"), left["log"])
             self.new_driver()
 
+    def test_nor_does_it_if_it_is_being_read_or_its_writer_takes_a_lock(self):
+        lock = "|lock = open('lock', 'a'); fcntl.flock(lock, fcntl.LOCK_EX); lock.close()"
+        for step in "reader = open('log'); reader.read(); reader.read()", lock:
+            for change, left in ("printf 'new ' >> log", "old new "), ("truncate -s 0 log", ""):
+                with self.subTest(step=step, change=change):
+                    self.new_driver()
+                    shell("rm -f *", self.b)
+                    self.do("|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)",
+                            "|os.write(2, b'old '); os.fsync(2)", step)
+                    shell(change, self.b)
+                    for word in "one ", "two ", "three":
+                        self.do(step.replace("open('log')", "reader"),
+                                f"|os.write(2, b'{word}'); os.fsync(2)")
+                    self.assertEqual((self.b / "log").read_text(), left + "one two three")
+
     def test_truncating_an_open_log_erases_no_later_line(self):
         for unsaved in (b"", b"unsaved"):
             shell("printf old > log", self.b)

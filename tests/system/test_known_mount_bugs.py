@@ -24,6 +24,15 @@ class KnownMountBugs(MountTest):
         shell("printf later >> log", self.b)
         self.assertEqual((writer("f.close()"), (self.b / "log").read_text()), ("ok", "head later"))
 
+    @known_bug("a redirected log overwrites another machine's lines once its own machine has locked it")
+    def test_a_locked_standard_error_keeps_another_machines_line(self):
+        writer = Holder(self, self.a)
+        self.assertEqual(writer("os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2); "
+                                "os.write(2, b'old '); os.fsync(2)"), "ok")
+        shell("printf 'new ' >> log", self.b)
+        self.assertEqual(writer("fcntl.flock(2, fcntl.LOCK_EX); os.write(2, b'own'); os.fsync(2)"), "ok")
+        self.assertEqual((self.b / "log").read_text(), "old new own")
+
     @known_bug("a closed file waits for workers that were forked while it was open")
     def test_a_closed_file_shows_although_an_idle_fork_has_it(self):
         (self.a / "result").write_text("old")

@@ -82,6 +82,25 @@ frame = open("frame", "wb", 0); frame.write(b"half")
         for end in "exit 143", "echo interrupted; exit 1":
             self.check(f"({TICKER.format('eval', '')}; wait; {end}) > frame", "old")
 
+    @known_bug("a fork's SIGTERM from outside is excused if its parent closes the file before it fails")
+    def test_so_does_one_that_closes_the_file_before_it_fails(self):
+        (self.a / "frame").write_text("old")
+        shell("! ({ (echo half; kill $BASHPID; echo rest); } > frame || exit 1)", self.a)
+        self.assertEqual((self.b / "frame").read_text(), "old")
+
+    @known_bug("a fork that dies before its first write passes for idle once the writers have closed")
+    def test_so_does_a_fork_that_dies_before_it_has_added_to_a_closed_header(self):
+        (self.a / "frame").write_text("old")
+        shell("""python3 -c '
+import os
+wait, go = os.pipe()
+with open("frame", "wb", 0) as frame:
+    frame.write(b"header")
+    if not os.fork():
+        os.read(wait, 1), os.kill(os.getpid(), 9), frame.write(b"body")
+os.write(go, b"."), os.wait()'""", self.a)
+        self.assertEqual((self.b / "frame").read_text(), "old")
+
     def test_so_does_a_fork_that_was_meant_to_write_the_rest(self):
         self.check("{ env echo header; (kill -9 $BASHPID; echo body); } > frame", "old")
         self.check("exec 6<> <(:); { echo head; (read <&6; echo body) & } > t; mv t frame; kill -9 $!; wait",

@@ -5,7 +5,9 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+from cluster import known_bug
 from mounts import MountTest
+from test_mount_locks import Holder
 
 
 class TwoDescriptors(MountTest):
@@ -30,6 +32,51 @@ class TwoDescriptors(MountTest):
                     self.assertEqual((self.b / name).read_bytes(), b"second")
                     fcntl.flock(both[locked], fcntl.LOCK_UN)
                     self.assertEqual([os.pread(reader, 99, 0), (self.b / name).read_bytes()], [b"the"] * 2)
+
+    def test_it_does_so_if_the_other_only_writes(self):
+        for way in "ab", "wb":
+            with self.subTest(way):
+                (self.b / way).write_bytes(b"first")
+                early = os.open(self.a / way, os.O_WRONLY | (os.O_APPEND if way == "ab" else 0))
+                self.addCleanup(os.close, early)
+                (self.b / way).write_bytes(b"second")
+                late = self.enterContext(open(self.a / way, "r+b", 0)).fileno()
+                fcntl.flock(late, fcntl.LOCK_EX)
+                os.pwrite(late, b"the third", 0)
+                self.assertEqual(os.lseek(early, 0, os.SEEK_END), 9)
+                os.write(early, b" one")
+                self.assertEqual(os.pread(late, 99, 0), b"the third one")
+                fcntl.flock(late, fcntl.LOCK_UN)
+                self.assertEqual((self.b / way).read_bytes(), b"the third one")
+
+    def test_it_writes_through_three(self):
+        three = list(self.open_both("f", "r+b", "r+b"))
+        (self.b / "f").write_bytes(b"third")
+        three.append(self.enterContext(open(self.a / "f", "r+b", 0)).fileno())
+        fcntl.flock(three[1], fcntl.LOCK_EX)
+        for count, which in enumerate((0, 1, 2, 0, 2, 1)):
+            os.pwrite(three[which], b".", 5 + count)
+            self.assertEqual({os.pread(each, 99, 0) for each in three}, {b"third." + b"." * count})
+        fcntl.flock(three[1], fcntl.LOCK_UN)
+        self.assertEqual((self.b / "f").read_bytes(), b"third......")
+
+    def locked_reader(self):
+        (self.b / "f").write_bytes(b"first")
+        reader = self.enterContext(open(self.a / "f", "rb", 0)).fileno()
+        fcntl.flock(reader, fcntl.LOCK_EX)
+        return reader
+
+    def test_it_sees_its_truncation_by_path(self):
+        reader = self.locked_reader()
+        os.truncate(self.a / "f", 1)
+        self.assertEqual(os.pread(reader, 99, 0), b"f")
+
+    @known_bug("a lock's holder misses its own writes through an inode that another process has open")
+    def test_it_sees_its_rewrite_although_another_process_has_the_file_open(self):
+        reader = self.locked_reader()
+        self.assertEqual(Holder(self, self.a)("f = open('f')"), "ok")
+        (self.a / "f").write_bytes(b"second")
+        self.assertEqual(os.pread(reader, 99, 0), b"second")
 
     def test_two_threads_append_through_both_at_once(self):
         both = self.open_both("log", "a+b", "a+b")

@@ -2,6 +2,7 @@
 
 #include "client/files/file_cache.h"
 #include "client/files/open_file.h"
+#include "mount/fuse/open_files.h"
 
 namespace wick::mount {
 namespace {
@@ -28,13 +29,21 @@ Result<bool> starts_with(const Client& client, const File& whole, const File& st
   return end.view() == WICK_TRY(Files(client).read(whole, offset, start.size - offset)).view();
 }
 
+bool is_log_with_own_offset(const Inode& inode) {
+  const auto is_redirection = [](uint64_t handle) {
+    return (handle & kTruncatingHandle) != 0 && access_in(handle) == Access::write;
+  };
+  return inode.writing && inode.writing->writers.is_log() && !inode.write_handles.empty() &&
+         std::ranges::all_of(inode.write_handles, is_redirection);
+}
+
 bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole) {
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
   // A follower's size and its writer's must agree.
   const bool is_read =
       !inode.readers.empty() || !std::ranges::all_of(inode.split_off, &std::weak_ptr<Inode>::expired);
-  if (!writing.same_lines || !writing.draft || !is_read) return false;
+  if (!writing.same_lines || !writing.draft || !is_read || is_log_with_own_offset(inode)) return false;
   const File had = writing.same_lines->file;
   if (theirs.size < had.size || theirs.size - had.size + writing.same_lines->unshown.size() > kMostShown)
     return false;

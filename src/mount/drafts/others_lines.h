@@ -13,10 +13,14 @@ namespace wick::mount {
 // Blocks.
 Result<bool> starts_with(const Client& client, const File& whole, const File& start);
 
+// Whether it is a log that is only open as `> log 2>&1` is. Such a writer goes on from its own count of
+// bytes, so it would overwrite any lines that the mount put at the draft's end.
+bool is_log_with_own_offset(const Inode& inode);
+
 // These two are for a merged draft with no unsaved lines, whose turn the caller has. They block.
 
 // Notes as unshown what `theirs` has beyond the draft's `same_lines`, which become `whole`. False if it
-// cannot, or has no reader.
+// cannot, or has no reader. A follower that is not shown them finds the log replaced.
 bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole);
 // Adds the unshown lines to the draft, as a change for `KernelTurns::change_bytes`.
 Result<std::optional<uint64_t>> show_others_lines(Inode& inode);

@@ -213,6 +213,10 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   }
   tree.inputs.pages().stop(*inode);
   fuse_open_out handle = handle_for(tree, request, *inode, flags);
+  bool is_open = false;
+  const Finally unless_open([&] {
+    if (!is_open) inode->write_handles.erase(handle.fh);
+  });
   const auto access = access_in(handle.fh);
   const bool truncates = (flags & O_TRUNC) != 0;
   const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & kOpenToExecute) == 0;
@@ -266,6 +270,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
     tree.outdated_reads.forget({inode->parent, inode->entry.name}, request.thread());
   if (access == Access::read) let_follow(tree, request.thread(), *inode);
   if (!request.answer_with(handle)) return undo_open(tree, inode, access);
+  is_open = true;
   if (access == Access::read) inode->readers.insert(handle.fh);
   return {};
 }
@@ -346,6 +351,7 @@ Result<bool> truncate_by_path(Tree& tree, Request& request, const InodeRef& inod
         WICK_TRY(tree.publisher.truncate_saved(*inode, size));
     }
     WICK_TRY(tree.drafts.truncate(*inode, request.thread(), size));
+    show_draft_to_holder(tree, *inode);
     if (meets_edit) return {};
     if (size == 0 && inode->unpublished()) inode->writing->replace_any_version();
     if (inode->writing->handles > 1) return outcome_of_save(tree.drafts.sync_under_lock(*inode));

@@ -236,6 +236,7 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
     if (const Result<void> named = may_have_rival(*inode) ? give_stored_number(tree, *inode) : Result<void>();
         !named && may_pass(named.error()))
       return named;
+    if (is_log_with_own_offset(*inode) && !writing->writers.is_mappable()) continue;
     // An edit that is out of date fails at its own save too.
     const bool can_follow = writing->unpublished() && writing->only_appended() && !writing->lost_lock;
     if (writing->is(DraftState::saved) || can_follow) WICK_TRY(bring_up_to_date(tree, *inode, takers));
@@ -254,10 +255,9 @@ void show_draft_to_holder(Tree& tree, Inode& changed) {
   };
   const auto may_follow = [&](const Inode& other) {
     const Writing* writing = other.writing.get();
-    if (writing != nullptr &&
-        (!writing->is(DraftState::saved) || writing->mapped || !writing->writers.is_mappable()))
-      return false;
-    return other.entry.capability == changed.entry.capability &&
+    if (writing != nullptr && (!writing->is(DraftState::saved) || writing->mapped)) return false;
+    const Inode& shown = other.follows && !other.follows->unpublished() ? *other.follows : other;
+    return shown.entry.capability == changed.entry.capability &&
            std::ranges::all_of(other.readers, is_takers) &&
            std::ranges::all_of(other.write_handles, is_takers);
   };
