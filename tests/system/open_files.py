@@ -305,6 +305,15 @@ class OpenFilesCases(MountTest):
                 self.check(g=text, **left)
                 self.new_driver()
 
+    def test_so_does_a_writer_that_has_nothing_unsaved(self):
+        for away, left in (("rm f", {}), ("printf next > t; mv t f", {"f": "next"})):
+            for mode, text in (("ab", "oldN"), ("r+b", "Nld"), ("wb", "N")):
+                shell("rm -f *; printf old > f", self.b)
+                self.do(f"|f = open('f', '{mode}', 0); os.fsync(f)", f"sh('ln f g; {away}')",
+                        "|f.write(b'N'); f.close()")
+                self.assertEqual(self.sees("sorted(os.listdir())"), str(sorted(["g", *left])))
+                self.check(g=text, **left)
+
     def test_it_is_kept_if_the_file_has_two_names_left(self):
         shell("printf old > f", self.b)
         self.do("|f = open('f', 'wb', 0); f.write(b'new')", "sh('ln f g; ln f h; rm f')")

@@ -126,7 +126,9 @@ void stop_mirroring(Tree& tree, Inode& follower, const Inode& log, const Entry& 
   if (log.writing && (log.writing->is_merged() || log.writing->spoiled()))
     return take_version(tree, follower, saved, 0);
   follower.follows = nullptr;
+  std::string name = follower.entry.name;
   follower.entry = log.entry;
+  follower.entry.name = std::move(name);
   follower.hold = Files(tree.client).hold(log.entry.file());
 }
 

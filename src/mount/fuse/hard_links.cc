@@ -196,7 +196,12 @@ bool HardLinks::lost_name(const Place& from, const Entry& lost, std::span<const 
   tree_.index.will_change(*place.parent, place.name);
   for (const InodeRef& inode : writers) {
     if (has_bytes_of(survivor, inode->entry)) {
-      if (!inode->unpublished()) inode->entry = survivor;
+      // Its directory knows it by its old name until the move.
+      if (!inode->unpublished()) {
+        std::string old_name = inode->entry.name;
+        inode->entry = survivor;
+        inode->entry.name = std::move(old_name);
+      }
       inode->entry.version = survivor.version;
     }
     tree_.inodes.move(*inode, place.parent, place.name);

@@ -45,7 +45,9 @@ auto values_at(Map& map, const Key& key) {
 template <typename Map, typename Key>
 void erase_value(Map& map, const Key& key, const Inode* inode) {
   const auto [first, last] = map.equal_range(key);
-  map.erase(std::find_if(first, last, [&](const auto& item) { return item.second == inode; }));
+  const auto found = std::find_if(first, last, [&](const auto& item) { return item.second == inode; });
+  WICK_CHECK(found != last);
+  map.erase(found);
 }
 
 }  // namespace
