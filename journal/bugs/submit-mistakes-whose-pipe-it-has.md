@@ -14,4 +14,4 @@
 
 **Open.** A shell function, a wrapping script and dash's here-document leave the pipe as the shell's own input, exactly as a loop's list is. Linux does not say whether a pipe has been read from.
 
-**Test.** The last ten of `tests/system/test_job_output.py`.
+**Test.** Those of `submit` in `tests/system/test_job_output.py`.

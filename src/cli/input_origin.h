@@ -17,6 +17,7 @@ enum class InputOrigin : uint8_t {
   hidden,     // The caller has gone, or is another user's, as under `ssh`. Nor does a socket show its writer.
 };
 
+// It may wait for a caller that has not been run since it started this process.
 InputOrigin origin_of_input();
 
 }  // namespace wick::cli

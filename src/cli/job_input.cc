@@ -123,8 +123,7 @@ Result<std::string> submitted_input() {
                           (origin == InputOrigin::shared && is_readable(kMillisecondsForCaller));
     if (is_complete(type, is_meant ? kMillisecondsForWriter : kMillisecondsForCaller))
       return copy_whole_input(type);
-    if (is_meant && bytes_waiting() > 0) return fail(unending_input());
-    if (is_meant) print_error("the job gets no standard input, since none came within 10 s");
+    if (is_meant) return fail(unending_input());
   }
   if (bytes_waiting() > 0) print_error("the job gets no standard input, since that pipe may be its caller's");
   return "";

@@ -139,7 +139,7 @@ class Reports(ClusterTest):
 
     def outputs_of_jobs(self, script):
         jobs = subprocess.check_output(["bash", "-ec", script], cwd=self.cluster.scratch,
-                                       env=self.cluster.env, stdin=subprocess.DEVNULL, text=True)
+                                       env=self.cluster.env, stdin=subprocess.DEVNULL, text=True, timeout=180)
         return [self.output_of(job) for job in jobs.split()]
 
     def test_so_it_does_however_it_is_given(self):
@@ -206,6 +206,21 @@ class Reports(ClusterTest):
 
     def test_a_new_session_hides_no_pipeline(self):
         self.assertEqual(self.outputs_of_jobs("(sleep 1; echo echo ran) | setsid wick submit sh"), ["ran"])
+
+    def test_nor_does_a_shell_that_is_slow_to_close_its_copy(self):
+        # Only the shell is traced, and it is held up after each fork.
+        slow = "strace -qo /dev/null -e trace=clone -e inject=clone:delay_exit=1000000"
+        script = f"{slow} bash -c '(sleep 4; echo echo ran) | wick submit sh'"
+        self.assertEqual(self.outputs_of_jobs(script), ["ran"])
+
+    def test_a_lock_file_with_bytes_is_no_script(self):
+        script = "echo 1234 > pid.lock; echo echo ran | flock pid.lock wick submit sh"
+        self.assertEqual(self.outputs_of_jobs(script), ["ran"])
+
+    def test_a_pipeline_that_stays_silent_behind_a_wrapper_is_refused(self):
+        script = (": > ended; (until [ -s ended ]; do sleep .1; done) | "
+                  "timeout 99 wick submit sh > job 2> ended || :; grep -q 'did not end' ended; cat job")
+        self.assertEqual(self.outputs_of_jobs(script), [])
 
     def test_a_wrapper_may_leave_its_own_pipe_open(self):
         wrapper = "python3 -c 'import subprocess as s, sys; s.Popen(sys.argv[1:], stdin=s.PIPE).wait(60)'"
