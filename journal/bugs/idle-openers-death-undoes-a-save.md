@@ -10,7 +10,8 @@ Python had written, closed and renamed while its pool's workers, forked in betwe
 **Fix.** The rule for a lone truncation now covers every change: a draft is published at the release of the last handle that has changed it. A rename publishes a file that its writers have closed,
 as another machine's rename already did. And after a writer's close, the death of a fork that never wrote does not count.
 
-**What remains.** Without a rename, other machines still wait for such workers. An inherited descriptor may be meant for a child that has yet to write.
+**What remains.** A new file still waits for an idle opener, as the independent check of the mount found. Its creator's close cannot be told from that of `mkstemp`, whose file another open is
+about to fill, and the change was not tried. Without a rename, other machines still wait for such workers. An inherited descriptor may be meant for a child that has yet to write.
 
 **Cost.** A job's close waits for a commit if another program has the file open. A closed header is published if the fork that was to add the rest dies before its first write, which has an expected failure.
 Counting only crashes would mend a part of that. But a pool's worker that crashed on a later shot would then undo every file that it had inherited, long after their closes had succeeded.

@@ -41,6 +41,13 @@ class KnownMountBugs(MountTest):
                                               "f.write('new'); f.close()"), "ok")
         self.assertEqual((self.b / "result").read_text(), "new")
 
+    @known_bug("a new file that has been closed waits for an idle program that has opened it for writing")
+    def test_a_new_file_shows_although_an_idle_program_has_opened_it(self):
+        with open(self.a / "result", "w") as result:
+            self.assertEqual(Holder(self, self.a)("f = open('result', 'r+')"), "ok")
+            result.write("new")
+        self.assertTrue((self.b / "result").exists())
+
     @known_bug("the standard error of a process that the mount may not trace is no log")
     def test_a_killed_programs_last_words_are_kept_although_it_may_not_be_traced(self):
         (self.a / "log").write_text("old")

@@ -38,6 +38,7 @@ frame = open("frame", "wb", 0); frame.write(b"half")
 {}'"""
         for number in 9, 15:
             self.check(program.format(f"os.kill(os.getpid(), {number})"), "old")
+        self.check(program.format("os.close(os.dup(frame.fileno())); os.kill(os.getpid(), 9)"), "old")
         self.check(program.format("frame.close(); os.kill(os.getpid(), 9)"), "half")
         self.check(program.format("os._exit(0)"), "half")
 

@@ -305,9 +305,10 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
       if (!was_writer || !open.contains(each.writing)) return leaves_memory && &each == &inode;
       keep_from_late_naming(each);
       const bool is_closed = each.writing->is(DraftState::pending) || each.writing->close_covered;
-      // Linux closes a dying holder's files in turn, and may have begun with the lock's.
+      // Linux closes a dying holder's files in turn, and may have begun with the lock's. An earlier close may
+      // have been of a copy, and one that was the last publishes the file by itself.
       const auto is_killed = [&](pid_t process) { return each.writing->writers.is_being_killed(process); };
-      if (!unlocker && !is_closed && std::ranges::any_of(finished, is_killed)) return false;
+      if (!unlocker && std::ranges::any_of(finished, is_killed)) return false;
       const auto ref = each.weak_from_this();
       return each.serial == inode.serial || is_written_by(*each.writing, holder.takers) ||
              stored_to.contains(ref) || (is_closed && holder.closed_by_children.contains(ref)) ||
