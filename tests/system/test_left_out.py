@@ -33,7 +33,6 @@ class LeftOut(ClusterTest):
     def test_going_back_warns_of_what_the_heir_has_done(self) -> None:
         self.assertIn("they are paused", self.leave_out_the_majority().text("recover", "s0", "s1", "--yes"))
 
-    @known_bug("a left-out server that is its groups' only voter goes on serving")
     def test_a_lone_heir_stops_when_it_is_left_out_in_turn(self) -> None:
         cluster = self.new_cluster().up(processors=0, workstations=1)
         cluster.run("fault", "partition", "s2,w0")
@@ -42,6 +41,9 @@ class LeftOut(ClusterTest):
         cluster.run("fault", "kill", "s0", "s1")
         (cluster.dir / "points").unlink(missing_ok=True)
         cluster.error("mkdir", "/lost", "--timeout", 10, env={"WICK_NODE": "w0"})
+        cluster.run("fault", "kill", "s2")
+        cluster.run("node", "start", "s2", "--timeout", 2)
+        cluster.error("mkdir", "/lost", "--timeout", 3, node="w0")
 
     def test_the_operator_can_go_back_to_it(self) -> None:
         cluster = self.leave_out_the_majority()

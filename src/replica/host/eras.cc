@@ -66,9 +66,15 @@ void Eras::be_left_out(const Era& era) {
   for (const proto::ServerRecord& heir : era.heirs()) {
     if (peers_.is_listed(heir.id())) successors_.insert(heir.id());
   }
-  ahead_.insert(successors_.begin(), successors_.end());
-  work_.notify_all();
+  for (const ServerId server : successors_) close(server);
   save();
+}
+
+void Eras::close(ServerId successor) {
+  const bool was_open = is_open();
+  ahead_.insert(successor);
+  work_.notify_all();
+  if (was_open) handlers_.closed();
 }
 
 void Eras::enter(const Era& era, bool as_heir) {
@@ -95,8 +101,7 @@ bool Eras::hear(const Envelope& envelope) {
     present_.insert(envelope.from());
   } else if (envelope.era() > number() &&
              (peers_.is_listed(envelope.from()) || handlers_.last_positions().empty())) {
-    ahead_.insert(envelope.from());
-    work_.notify_all();
+    close(envelope.from());
   }
   return envelope.era() == number();
 }

@@ -30,6 +30,8 @@ class Eras {
   struct Handlers {
     // The end of each log that is not blank.
     std::function<std::vector<LogPosition>()> last_positions;
+    // It has heard of a later era, and is no longer open.
+    std::function<void()> closed;
     std::function<void(bool as_heir)> entered;
   };
 
@@ -61,6 +63,7 @@ class Eras {
   const std::string& refusal() const { return refusal_; }
 
  private:
+  void close(ServerId successor);
   void ask(ServerId server);
   void enter(const Era& era, bool as_heir);
   void write(const Era& era, const std::set<ServerId>& successors);

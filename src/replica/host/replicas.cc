@@ -60,6 +60,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
                 std::bind_front(&ServerReplicas::recognise, this), std::bind_front(&Eras::number, &eras_)}),
         eras_(loop_, store_, peers_,
               {std::bind_front(&ServerReplicas::last_positions, this),
+               std::bind_front(&ServerReplicas::on_era_closed, this),
                std::bind_front(&ServerReplicas::on_era_entered, this)}),
         pump_(loop_, [this] { pump(); }),
         clock_(loop_, [this] { on_clock(); }),
@@ -123,6 +124,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   void start() override {
     for (const auto& member : members_) member->start();
+    if (!eras_.is_open()) on_era_closed();
     running_ = true;
     relay_.begin_at(last_frame_);
     writer_->start();
@@ -388,6 +390,13 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       if (!member->raft().log().blank()) positions.push_back(member->holding().last());
     }
     return positions;
+  }
+
+  void on_era_closed() {
+    for (const auto& member : members_) {
+      member->raft().leave_era(loop_.now());
+      member->advance();
+    }
   }
 
   void on_era_entered(bool as_heir) {

@@ -40,7 +40,8 @@ void Raft::note_return(ServerId server, Instant now) {
 }
 
 Instant Raft::election_due() const {
-  const bool eligible = phase_ == Phase::recovered && role_ != Role::leader && !outnumbered();
+  const bool eligible =
+      phase_ == Phase::recovered && role_ != Role::leader && !outnumbered() && !between_eras_;
   if (!eligible) return kNever;
   const bool gives_way = self_ != preferred_ && last_return_ > last_backed_;
   return gives_way ? std::max(election_due_, last_return_ + kPromise + kElectionTime) : election_due_;

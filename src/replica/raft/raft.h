@@ -110,6 +110,8 @@ class Raft {
   void prefer(ServerId leader) { preferred_ = leader; }
   // A founder that was expelled before the group opened: majorities are counted without it.
   void do_without(ServerId founder) { expelled_.insert(founder); }
+  // A later era has begun. It leads no more until it has entered that, even as its group's only voter.
+  void leave_era(Instant now);
   // It recovers again. With `vouched_for`, its answers count on the operator's word, even if it is blank.
   void enter_era(Heirs heirs, bool vouched_for, Instant now);
 
@@ -314,6 +316,7 @@ class Raft {
   bool beyond_doubt_ = false;
   Instant counts_self_from_ = kNever;  // It is set only by a baton.
   Heirs heirs_;
+  bool between_eras_ = false;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;

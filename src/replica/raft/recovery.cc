@@ -46,7 +46,13 @@ void Raft::begin_round(Phase phase, Instant now) {
   count_answers(now);
 }
 
+void Raft::leave_era(Instant now) {
+  between_eras_ = true;
+  follow(term_, now);
+}
+
 void Raft::enter_era(Heirs heirs, bool vouched_for, Instant now) {
+  between_eras_ = false;
   heirs_ = std::move(heirs);
   dissenters_.clear();
   follow(term_, now);
