@@ -33,6 +33,23 @@ class LeftOut(ClusterTest):
     def test_going_back_warns_of_what_the_heir_has_done(self) -> None:
         self.assertIn("they are paused", self.leave_out_the_majority().text("recover", "s0", "s1", "--yes"))
 
+    def test_going_back_warns_although_the_heir_is_silent(self) -> None:
+        cluster = self.leave_out_the_majority()
+        cluster.run("fault", "kill", "s0", "s1", "s2")
+        (cluster.dir / "points").unlink(missing_ok=True)
+        self.assertIn("they are paused", cluster.text("recover", "s0", "s1", "--yes"))
+
+    @known_bug("servers that nobody has told of a recovery call their groups whole")
+    def test_going_back_to_servers_that_were_never_told_warns(self) -> None:
+        cluster = self.new_cluster().up(processors=0, workstations=0)
+        cluster.run("node", "stop", "s2")
+        cluster.run("fault", "kill", "s0", "s1")
+        cluster.run("recover", "s2", "--yes")
+        cluster.run("mkdir", "/later")
+        cluster.run("fault", "kill", "s2")
+        (cluster.dir / "points").unlink(missing_ok=True)
+        self.assertIn("they are paused", cluster.text("recover", "s0", "s1", "--yes"))
+
     def test_a_lone_heir_stops_when_it_is_left_out_in_turn(self) -> None:
         cluster = self.new_cluster().up(processors=0, workstations=1)
         cluster.run("fault", "partition", "s2,w0")

@@ -226,9 +226,11 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   plan.era.set_number(number | heir_mark(plan.era.heirs(0).id()));
   // Servers of a later era have had majorities of their own.
   const bool is_superseded = std::ranges::any_of(servers_ | std::views::values, [&](const Found& other) {
-    return other.holdings && std::ranges::all_of(heirs, [&](const Found* heir) {
-             return heir->holdings->era().number() < other.holdings->era().number();
-           });
+    if (!other.holdings) return false;
+    const uint64_t latest_known =
+        other.holdings->era().number() + (other.holdings->knows_later_era() ? 1 : 0);
+    return std::ranges::all_of(
+        heirs, [&](const Found* heir) { return heir->holdings->era().number() < latest_known; });
   });
   for (GroupId group = 0; group < std::min<uint32_t>(groups, kMostGroups); ++group) {
     RecoveryPlan::Group& fate = plan.groups.emplace_back(

@@ -308,6 +308,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     holdings.set_was_old(was_old_);
     holdings.set_started_with(started_with_);
     *holdings.mutable_era() = eras_.era();
+    holdings.set_knows_later_era(!eras_.is_open());
     *holdings.mutable_servers() = roster_.servers();
     for (proto::ServerRecord& heard : peers_.records()) *holdings.add_servers() = std::move(heard);
     return holdings;
