@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "admin/membership.h"
-#include "admin/supervise.h"
 #include "capability/random_secret.h"
 #include "client/connect/faults.h"
 #include "client/connect/local_files.h"
@@ -130,8 +129,8 @@ Result<void> Rekey::install() const {
   return {};
 }
 
-Result<std::string> Rekey::start_servers(Instant deadline) const {
-  return start_nodes(loop_, folder_, WICK_TRY(servers_in(folder_)), Goal::cluster_serves, deadline);
+Result<std::string> Rekey::start_servers(Instant deadline) {
+  return start_nodes(loop_, folder_, WICK_TRY(servers_in(folder_)), Goal::cluster_serves, deadline, &ended_);
 }
 
 Result<void> Rekey::renew_pool_pass(Session& session, const ListedNode& processor, Instant deadline) const {
@@ -158,7 +157,9 @@ Result<Outsiders> Rekey::readmit_folder(Instant deadline) const {
     if (node.role == Role::processor) WICK_TRY(renew_pool_pass(*session, node, deadline));
   }
   const std::vector<ListedNode> nodes = WICK_TRY(list_nodes(folder_));
-  const std::string waiting_for = WICK_TRY(start_nodes(loop_, folder_, nodes, Goal::nodes_ready, deadline));
+  std::vector<ListedNode> able = nodes;
+  std::erase_if(able, [&](const ListedNode& node) { return ended_.contains(node.name); });
+  const std::string waiting_for = WICK_TRY(start_nodes(loop_, folder_, able, Goal::nodes_ready, deadline));
   if (!waiting_for.empty()) return fail(Code::timeout, "the nodes wait for " + waiting_for);
 
   Admin admin(*session, WICK_TRY(present_founder_pass(*session, keys_, ObjectKind::admin_pass, deadline)),

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/supervise.h"
 #include "node/local/node_folders.h"
 
 namespace wick {
@@ -41,7 +42,9 @@ class Rekey {
   // Stops the folder's nodes and gives its servers the secret, unless they have it.
   Result<void> install() const;
   // Starts the servers. Returns what they still wait for at the deadline, or nothing.
-  Result<std::string> start_servers(Instant deadline) const;
+  Result<std::string> start_servers(Instant deadline);
+  // Those that took the secret but cannot run, as after a recovery that left them out. The others go on.
+  const EndedNodes& ended_servers() const { return ended_; }
   // For when they serve. Renews the folder's login and its processors' passes, and starts its other nodes.
   Result<Outsiders> readmit_folder(Instant deadline) const;
   // Ends the rekey on this machine. With a path, the ticket for the other servers is left there.
@@ -59,6 +62,7 @@ class Rekey {
   ClusterSecret secret_;
   ClusterKeys keys_;
   bool is_news_;
+  EndedNodes ended_;
 };
 
 // For a folder with no server, whose nodes are from before a rekey. They are forgotten, and its settings

@@ -22,20 +22,24 @@ constexpr Duration kTimeToDie = 30s;
 
 class Starter {
  public:
-  Starter(LinuxLoop& loop, const Folder& folder, Observer observer)
-      : loop_(loop), folder_(folder), observer_(std::move(observer)) {}
+  Starter(LinuxLoop& loop, const Folder& folder, Observer observer, EndedNodes* ended)
+      : loop_(loop), folder_(folder), observer_(std::move(observer)), ended_(ended) {}
 
   // Starts each node that is not running, including one that was still dying at the last check. It fails if a
-  // node that was started here has ended.
-  Result<void> keep_running(std::span<const ListedNode> nodes) {
-    for (const ListedNode& node : nodes) {
+  // node that was started here has ended, unless that can be dropped from `nodes`.
+  Result<void> keep_running(std::vector<ListedNode>& nodes) {
+    for (const ListedNode& node : std::vector(nodes)) {
       const auto started = started_.find(node.name);
       if (started == started_.end()) {
         if (!node_pid(folder_, node.name))
           started_.emplace(node.name, WICK_TRY(NodeProcess::start(folder_, node.name)));
       } else if (started->second.wait_for_exit(0s)) {
-        return fail(Code::unavailable,
-                    fmt::format("{} ended: {}", node.name, last_words(folder_, node.name)));
+        const std::string words = last_words(folder_, node.name);
+        if (ended_ == nullptr || node.role != Role::server ||
+            std::ranges::count(nodes, Role::server, &ListedNode::role) == 1)
+          return fail(Code::unavailable, fmt::format("{} ended: {}", node.name, words));
+        (*ended_)[node.name] = words;
+        std::erase_if(nodes, [&](const ListedNode& each) { return each.name == node.name; });
       }
     }
     return {};
@@ -92,18 +96,19 @@ class Starter {
   LinuxLoop& loop_;
   const Folder& folder_;
   Observer observer_;
+  EndedNodes* ended_;
   std::map<std::string, NodeProcess> started_;
 };
 
 }  // namespace
 
 Result<std::string> start_nodes(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> nodes,
-                                Goal goal, Instant deadline) {
+                                Goal goal, Instant deadline, EndedNodes* ended) {
   WICK_TRY(require_owner(folder));
   raise_descriptor_limit();
   std::error_code ignored;
   std::filesystem::remove(folder.stopped_mark(), ignored);
-  Starter starter(loop, folder, WICK_TRY(Observer::open(loop, folder)));
+  Starter starter(loop, folder, WICK_TRY(Observer::open(loop, folder)), ended);
   std::vector<ListedNode> pending(nodes.begin(), nodes.end());
   WICK_TRY(starter.keep_running(pending));
   while (true) {

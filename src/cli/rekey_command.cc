@@ -20,10 +20,19 @@ struct Outcome {
   std::optional<Path> ticket;
 };
 
+// Each begins with `separator`.
+std::string endings(const Rekey& rekey, std::string_view separator) {
+  std::string text;
+  for (const auto& [name, words] : rekey.ended_servers())
+    text += fmt::format("{}{} ended: {}", separator, printable(name), printable(words));
+  return text;
+}
+
 Result<void> report(const Command& command, const Rekey& rekey, const Outcome& outcome) {
   if (command.json()) {
     Json all = {{"cluster", rekey.cluster().text()},
                 {"waiting_for", outcome.waiting_for},
+                {"ended", rekey.ended_servers()},
                 {"ticket", outcome.ticket ? Json(outcome.ticket->string()) : Json()}};
     if (const auto& others = outcome.outsiders)
       all.update({{"servers", others->servers},
@@ -34,6 +43,7 @@ Result<void> report(const Command& command, const Rekey& rekey, const Outcome& o
   }
   std::string text = "this machine's servers have the new secret";
   if (!outcome.waiting_for.empty()) text += ", and wait for " + printable(outcome.waiting_for);
+  text += endings(rekey, "\n");
   if (outcome.ticket) {
     text += fmt::format(
         "\ncarry {} to each other server that is to remain, give it to `wick cluster rekey` there, and then "
@@ -69,7 +79,7 @@ Result<void> cluster_rekey_command(Command& command) {
   const Descriptor turn = WICK_TRY(lock_folder(folder));
 
   return command.on_loop([&]() -> Result<void> {
-    const Rekey rekey = WICK_TRY(Rekey::plan(command.loop(), folder, ticket));
+    Rekey rekey = WICK_TRY(Rekey::plan(command.loop(), folder, ticket));
     if (rekey.is_news() && !yes) {
       WICK_TRY(confirm(
           "This restarts the servers here, and ends every unfinished job, login, ticket and capability "
@@ -88,7 +98,7 @@ Result<void> cluster_rekey_command(Command& command) {
       if (outcome.waiting_for.empty()) {
         outcome.outsiders = WICK_TRY(rekey.readmit_folder(in(kTimeToServe)));
       } else if (is_all_here && !no_start) {
-        return fail(Code::timeout, "the servers wait for " + outcome.waiting_for);
+        return fail(Code::timeout, "the servers wait for " + outcome.waiting_for + endings(rekey, "; "));
       }
       if (!ticket && !(outcome.outsiders && outcome.outsiders->servers.empty()))
         outcome.ticket = folder.rekey_ticket();

@@ -75,6 +75,23 @@ class OnOneMachine(ClusterTest):
         cluster.run("server", "retire", "s0")
         check(self, cluster)
 
+    def test_servers_that_a_recovery_left_out_do_not_stop_it(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        cluster.run("mkdir", "/kept")
+        cluster.run("fault", "kill", "s2")
+        cluster.run("mkdir", "/given-up")
+        cluster.run("fault", "kill", "s0", "s1")
+        cluster.run("recover", "s2", "--yes")
+
+        ended = cluster.json("cluster", "rekey", "--yes")["ended"]
+        self.assertEqual(list(ended), ["s0", "s1"])
+        self.assertIn("move its data/replica away", ended["s0"])
+        self.assertEqual(cluster.text("ls", "/"), "kept")
+        for name in ended:
+            os.rename(cluster.data(name) / "replica", cluster.scratch / name)
+        cluster.run("up")
+        self.assertEqual(cluster.text("run", "--", "ls", "/wick"), "kept")
+
     def test_an_old_mount_keeps_no_lock(self) -> None:
         cluster = self.new_cluster().up(processors=0)
         cluster.run("put", "-", "/lock", input=b"x")
