@@ -10,4 +10,4 @@
 
 **Cost.** About 20 bytes in each frame, and one more reading of the log at a start. Files that no later release has opened still say nothing.
 
-**Test.** `test_files_that_were_copied_one_by_one` in `test_foreign_disks.py`.
+**Test.** `test_files_that_were_copied_one_by_one` in `test_foreign_disks.py`. `test_another_servers_log_without_its_mark_is_refused`, in `test_released.py`, is expected to fail.

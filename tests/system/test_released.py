@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, ClusterTest
+from cluster import Cluster, ClusterTest, known_bug
 from mounts import Mount, shell
 from released_data import RELEASED, SIZES, content, describe_tree
 from third_copies import await_third_copies
@@ -152,6 +152,15 @@ class Released(ClusterTest):
         self.assertRaises(wick.Error, w.read, "/mounted/b/three")
         self.assertRaises(wick.Error, w.list, "/lent")
         self.assertEqual(cluster.text("run", "--", "stat", "-c", "%h", "/wick/mounted/a/one"), "3")
+
+    @known_bug("a log that only 0.3.0 has written does not say whose it is")
+    def test_another_servers_log_without_its_mark_is_refused(self) -> None:
+        cluster = self.unpack("1487993-stopped")
+        log = cluster.data("s0") / "replica/log"
+        shutil.rmtree(log)
+        shutil.copytree(cluster.data("s1") / "replica/log", log, ignore=shutil.ignore_patterns("OWNER"))
+        started = cluster.run("node", "start", "s0", "--timeout", 3, status=None)
+        self.assertIn(b"another server", started.stderr)
 
     def check_those_that_replay_agree(self, name: str) -> None:
         cluster = self.unpack(name)
