@@ -8,8 +8,7 @@
 
 **Fix.** The command first tells every other server that answered it. Each notes the heirs on its disk, and takes no part until one of them has judged its logs, or a later recovery names it. A server that nobody can reach still goes on.
 
-**Left open.** The independent check of this fix found that a group's only voter goes on, since it needs nobody's messages. It also found that going back to left-out servers called every group whole,
-and ran a job twice. All groups are now doubted if a server of a later era answers, but not if none does.
+The independent check of this fix found that [a group's only voter went on](left-out-lone-voter-goes-on.md), and that [going back](going-back-calls-groups-whole.md) to left-out servers called every group whole.
 
 **Cost.** If the command is cut short between the two steps, nobody serves until it is given again. Servers of 0.3.0 are not told.
 
