@@ -10,4 +10,4 @@
 
 **Cost.** Three readings of a clock in each 10 ms in which packets come.
 
-**Test.** `tests/kernel/slewed_clocks_test.cc`. No test slews a real clock, since that is the whole machine's.
+**Test.** `tests/kernel/slewed_clocks_test.cc` and `tests/run/stopped_clock_test.cc`. No test slews a real clock, since that is the whole machine's.

@@ -197,7 +197,7 @@ def deaths(log: Recorder, door: Mount | Python, other: Python) -> Steps:
     def comes_about(look: Callable[[str], bool], folder: str) -> bool:
         with contextlib.suppress(Failed):
             return bool(insist(lambda: look(folder), "", KEEPING_SECONDS))
-        return False
+        return look(folder)  # In an outage this fails the call, which then says nothing about the draft.
 
     def turn(folder: str, event: Event) -> None:
         other.mkdir(folder)

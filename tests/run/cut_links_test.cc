@@ -26,11 +26,12 @@ int serve(const Capability& run_pass, Execution& run) {
   return run.exit_after(1h);
 }
 
-TEST(CutProcessors, AServiceIsBackWithinFiveSecondsWhicheverLinkIsCut) {
+void serve_beside_each_cut_link(bool with_bypasses) {
   for (const std::string server : {"s0", "s1", "s2"}) {
     for (const bool outwards : {false, true}) {
       SCOPED_TRACE(server + (outwards ? " is not reached" : " is not heard"));
       Studio::test_seeds({.processors = 2}, [&](Studio& studio) {
+        if (!with_bypasses) studio.drop_bypasses();
         Client& client = studio.cluster.client();
         const Capability service = must(must(UserService::open(client, Secret{1}))->capability(1));
         const auto ask = [&](Duration timeout) {
@@ -47,6 +48,10 @@ TEST(CutProcessors, AServiceIsBackWithinFiveSecondsWhicheverLinkIsCut) {
     }
   }
 }
+
+TEST(CutProcessors, AServiceIsBackWithinFiveSecondsWhicheverLinkIsCut) { serve_beside_each_cut_link(true); }
+
+TEST(CutProcessors, SoIsOneThatMustMoveForWantOfABypass) { serve_beside_each_cut_link(false); }
 
 void run_tasks_beside_a_cut_link(bool with_bypasses) {
   Studio::test_seeds({.processors = 2}, [&](Studio& studio) {

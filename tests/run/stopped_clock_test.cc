@@ -3,6 +3,7 @@
 #include "client/leases/leases.h"
 #include "client/leases/permits.h"
 #include "directory/name_space.h"
+#include "platform/clock_stops.h"
 #include "run/studio.h"
 #include "wick/files.h"
 #include "wick/processes.h"
@@ -312,6 +313,37 @@ TEST_P(StoppedClock, IsNotSeenInPausesDelaysOrAnotherMachinesStop) {
     const int64_t seen_by_s1 = cluster_.machine("s1").loop().counter("kernel_clock_stops_total");
     EXPECT_GT(seen_by_s1, 0);
     EXPECT_EQ(cluster_.world().total("kernel_clock_stops_total"), seen_by_s1);
+  });
+}
+
+// The server's clock gains 2 s on a quiet client's in 12, which takes a slew at both ends.
+TEST_P(StoppedClock, NorInTimeThatADaemonHasTakenOffTheClock) {
+  cluster_.run([&] {
+    const auto stops_seen = [&](const std::string& name, Duration slowing) {
+      sim::Machine& machine = cluster_.world().add_machine(name);
+      int calls = 0;
+      machine.start([&] {
+        Loop& loop = machine.loop();
+        const auto session =
+            must(Session::open(loop, cluster_.address(), {.pass = cluster_.login().file_pass}));
+        const auto call = [&] {
+          EXPECT_OK(object::info(session->kernel(), cluster_.login().root, loop.now() + 5s));
+          ++calls;
+        };
+        call();
+        loop.sleep_for(12s);
+        ClockStops::of(loop).read_slowing = [slowing] { return slowing; };
+        call();
+      });
+      EXPECT_TRUE(cluster_.eventually([&] { return calls == 1; }));
+      machine.pause_with_clock();
+      cluster_.loop().sleep_for(2s);
+      machine.resume();
+      EXPECT_TRUE(cluster_.eventually([&] { return calls == 2; }, 30s));
+      return cluster_.world().total("kernel_clock_stops_total");
+    };
+    EXPECT_EQ(stops_seen("slewed", 1s), 0);
+    EXPECT_EQ(stops_seen("stopped", 0s), 1);
   });
 }
 
