@@ -33,5 +33,8 @@ Outputs that are edited or rewritten from their old version are left out. `ar` r
 Three programs make the calls of sound ones: one that tests a stamp and rewrites it before it logs anything, one whose stamp is a folder that it writes in, and one whose stamp is outside the name space.
 So does one whose stamp has bytes, or is a folder, and comes before its first line. They get only the remark in their report. All but the third have a test that is expected to fail.
 
+A later independent check found four more, which have such tests too: a removed or listed stamp after many files, a mode, a list that was emptied, and a stamp that is moved aside and read there.
+None was tried. Each rule that would catch one also fails sound retries: those that list a folder of tiles, run `chmod +x`, open an empty file, or rotate one.
+
 One more rule was weighed for these: a name is a stamp if the failed attempt looked at it, logged, and then changed it, and the retry logs nothing in between.
 But `if not exists(d): log("making", d); mkdir(d)` does just that, and each of its retries would fail. It was not built.

@@ -2,7 +2,7 @@
 
 import os
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 
 STOP = "; printenv WICK_NODE > node; exec sleep 600"
@@ -105,6 +105,32 @@ class LostAttempts(MountTest):
             self.assertIn(b"an attempt that failed", said)
             shell("touch out", self.a)
             self.job(step, "--output=out")
+
+    def test_and_if_that_is_a_symlink(self):
+        shell("echo old > v0; ln -s v0 out", self.a)
+        self.job("mv out bak; mv bak out", "--output=out")
+        said = self.job("mv out bak; if [ -e stamp ]; then mv bak out; else ln -s v1 out; touch v1 stamp; "
+                        "exit 1; fi", "--output=out", "--retries=1", status=125).stderr
+        self.assertIn(b"an attempt that failed", said)
+
+    def test_but_not_if_it_has_made_that_symlink_again(self):
+        for step in "ln -s v0 out", "ln -sf v0 new; mv new out", "ln -s v0 out; mv -T bak out":
+            shell("rm -f ./*; echo old > v0; ln -s v0 out", self.a)
+            self.job(f"mv out bak; {step}; [ $WICK_ATTEMPT = 2 ]", "--output=out", "--retries=1")
+
+    @known_bug("a step that gives up cannot be told from one that has made the same again")
+    def test_so_it_does_if_the_retry_has_only_begun_another_version(self):
+        shell("echo old > out", self.a)
+        step = "mv out bak; { echo head; [ ! -e stamp ] && echo new && touch stamp; } > out || mv bak out"
+        done = self.job(f"{step}; [ $WICK_ATTEMPT = 2 ]", "--output=out", "--retries=1", status=None)
+        self.assertEqual(done.returncode, 125)
+
+    @known_bug("an attempt that moves an output aside and back leaves it marked as outdated")
+    def test_not_if_no_attempt_has_made_another_version(self):
+        shell("echo same > out", self.a)
+        step = "mv out bak; echo same > new; cmp new bak; mv bak out; [ $WICK_ATTEMPT = 2 ]"
+        done = self.job(step, "--output=out", "--retries=1", status=None)
+        self.assertEqual(done.returncode, 0)
 
     def test_but_not_if_it_has_made_the_same_again_meanwhile(self):
         shell("echo same > out", self.a)

@@ -109,3 +109,32 @@ class RetriedLogs(MountTest):
                   "touch a b c; echo second >> log")
         status = self.job(script, "--output=log", "--retries=1", status=None).returncode
         self.assertEqual(status, 125)
+
+    def status_of_retry(self, step):
+        script = f"echo head >> log; {step}; [ $WICK_ATTEMPT = 2 ] || exit 1; echo second >> log"
+        return self.job(script, "--output=log", "--retries=1", status=None).returncode
+
+    @known_bug("a removed stamp that did not fit in the trail is missed if the retry changes many names")
+    def test_and_a_removal_after_many_files_that_the_retry_rewrites(self):
+        shell(f"{MANY}; touch todo", self.a)
+        status = self.status_of_retry(f"{MANY}; [ ! -e todo ] || {{ {FIRST}; rm todo; }}")
+        self.assertEqual(status, 125)
+
+    @known_bug("a stamp that is read under another name does not count as read")
+    def test_and_a_stamp_that_is_moved_aside_to_be_read(self):
+        shell("echo 0 > state", self.a)
+        status = self.status_of_retry(f"t=old$WICK_ATTEMPT; mv state $t; grep -q 1 $t || {FIRST}; "
+                                      "echo 1 > state; rm $t")
+        self.assertEqual(status, 125)
+
+    @known_bug("a change of mode is no stamp")
+    def test_and_a_mode(self):
+        shell("echo x > state", self.a)
+        status = self.status_of_retry(f"[ $(stat -c %a state) = 444 ] || {{ {FIRST}; chmod 444 state; }}")
+        self.assertEqual(status, 125)
+
+    @known_bug("reading a file that the failed attempt has emptied does not count")
+    def test_and_a_list_that_was_emptied(self):
+        shell("echo first > todo", self.a)
+        status = self.status_of_retry("while read line; do echo $line >> log; done < todo; : > todo")
+        self.assertEqual(status, 125)

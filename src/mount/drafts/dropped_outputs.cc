@@ -22,6 +22,11 @@ bool only_adds(const InodeRef& inode) { return has_new_bytes(*inode) && inode->w
 
 uint64_t lines_size_of(const Inode& log) { return log.entry.size - log.writing->appended_from(); }
 
+// What a version keeps when it is renamed. A symlink has no object, and may get a new serial.
+uint64_t identity_of(const Entry& entry) {
+  return entry.kind == EntryKind::symlink ? static_cast<uint64_t>(entry.modified) : entry.capability.object;
+}
+
 // Of the first bytes that the task has appended, if it has that many and they can be read. Blocks.
 std::optional<uint64_t> digest_of_lines(const InodeRef& log, uint64_t size) {
   if (!only_adds(log) || size > std::min(lines_size_of(*log), kMostDigestedBytes)) return std::nullopt;
@@ -55,7 +60,9 @@ void DroppedOutputs::note(const Place& output, bool has_old_version, bool now) {
   // A task may make its output afresh, and then keep the old file because that is the same.
   const InodeRef draft =
       known.outdated_file != 0 ? tree_.inodes.unpublished(*output.parent, output.name) : nullptr;
-  if (draft && draft->writing->draft && draft->entry.size > 0) known.outdated_file = 0;
+  if (draft && (draft->is(EntryKind::symlink) ? identity_of(draft->entry) != known.outdated_file
+                                              : draft->writing->draft && draft->entry.size > 0))
+    known.outdated_file = 0;
 }
 
 bool DroppedOutputs::has_changed(const Output& output) const {
@@ -145,17 +152,17 @@ Result<void> DroppedOutputs::before_move_away(const Place& output) {
                          .lookup(directory_of(output), request, {tree_.client.deadline()});
   if (!found && is_outage(found.error())) return fail(found.error());
   if (!found || !found->entry().outdated()) return {};
-  known.outdated_file =
-      WICK_TRY(tree_.committer.current(output.target())).value_or(Entry()).capability.object;
+  known.outdated_file = identity_of(WICK_TRY(tree_.committer.current(output.target())).value_or(Entry()));
   return {};
 }
 
 Result<void> DroppedOutputs::check_not_moved_back(std::span<const InodeRef> outputs) const {
   for (const InodeRef& file : outputs) {
-    if (!file->parent || file->writing->draft || !file->is(EntryKind::file)) continue;
+    if (!file->parent || file->writing->draft) continue;
     const Place place = {file->parent, file->entry.name};
     const auto known = outputs_.find(place.key());
-    if (known == outputs_.end() || known->second.outdated_file != file->entry.capability.object) continue;
+    const uint64_t outdated = known == outputs_.end() ? 0 : known->second.outdated_file;
+    if (outdated == 0 || outdated != identity_of(file->entry)) continue;
     return fail(
         Code::version_conflict,
         fmt::format("its output {} was written by an attempt that failed or is still running, and this "

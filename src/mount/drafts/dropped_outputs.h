@@ -50,7 +50,7 @@ class DroppedOutputs {
     bool has_old_version = false;
     bool changed = false;
     bool marked = false;
-    uint64_t outdated_file = 0;  // The object that the task has moved away, if it was outdated then.
+    uint64_t outdated_file = 0;  // The version that the task has moved away, if it was outdated then.
     // What a log's trail was last made from.
     size_t stamps = 0;
     uint64_t lines_size = 0;
