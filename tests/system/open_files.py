@@ -84,6 +84,15 @@ class OpenFilesCases(MountTest):
             self.do(f"sh({change!r})", "|f.write(b'line'); os.fsync(f); f.close()")
             self.check(log=start + "line", older="old")
 
+    def test_an_open_file_can_be_renamed_onto_a_name_that_another_machine_has_reserved(self):
+        for name, before, after in (("closed", "pass", "pass"), ("synced", "pass", "os.fsync(f)"),
+                                    ("copied", "os.close(os.dup(f.fileno()))", "pass")):
+            with self.subTest(name), open(self.b / name, "xb", 0):
+                self.do(f"|f = open('tmp', 'wb', 0); f.write(b'new'); {before}; os.rename('tmp', '{name}')",
+                        f"|number = os.fstat(f.fileno()).st_ino; {after}; f.close()",
+                        f"|assert os.stat('{name}').st_ino == number")
+                self.assertEqual(self.cluster.text("cat", f"{self.name}/{name}"), "new")
+
     def test_a_rotated_files_edit_is_refused_and_kept(self):
         shell("printf old > f", self.b)
         self.do("|f = open('f', 'r+b', 0)")

@@ -49,8 +49,12 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   if (!options.if_version) options.if_version = writing.replaces_only;
   if (!options.if_version && writing.renamed_over) options.if_version = writing.renamed_over->last_seen;
   if (!options.if_version && replaces_only_own_file(inode)) options.if_serial = inode.entry.serial;
+  const bool is_plain = inode.is(EntryKind::file) && inode.entry.links <= 1;
+  // Any other save that expects a free name is exclusive, and so cannot pass another machine's reservation.
+  if (writing.renamed_over && writing.hides_entry && is_plain && options.if_version == 0)
+    options.rewrite = {.new_serial = serial};
   // A file that has been moved here takes the name's place with its own number and mode.
-  if (writing.hides_entry || !inode.is(EntryKind::file) || inode.entry.links > 1) return options;
+  if (writing.hides_entry || !is_plain) return options;
   const bool is_saved = inode.entry.version != 0;
   if (is_saved && inode.entry.serial != 0) options.serial = inode.entry.serial;
   options.rewrite = {.base = is_saved ? inode.entry.capability.object : 0,
