@@ -44,6 +44,24 @@ TEST(AfterRecovery, NoVersionIsGivenAgainAlthoughTheClocksWereOnceAhead) {
   });
 }
 
+TEST(AfterRecovery, ANewFileIsNoDirectoryAndNoForgery) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const auto list = [&](const Capability& file) {
+      return names.list({file, {}}, [](const Entry&) { return Result<void>(); });
+    };
+    back_up(cluster);
+    restore(cluster);
+    const Capability first = must(names.write(names.at("/f"), "x")).capability;
+    EXPECT_CODE(list(first), Code::not_directory);
+    EXPECT_CODE(names.lookup({first, {"x"}}), Code::not_directory);
+    EXPECT_CODE(names.write({first, {"x"}}, "x"), Code::not_directory);
+
+    EXPECT_CODE(list(must(names.revoke(names.at("/f")))), Code::not_directory);
+    EXPECT_CODE(list(first), Code::bad_capability);
+    EXPECT_CODE(list(cluster.keys().make(first.object, 0)), Code::bad_capability);
+  });
+}
+
 TEST(AfterRecovery, GroupsThatAreAddedAgainRepeatNoCapability) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     std::set<uint64_t> given;

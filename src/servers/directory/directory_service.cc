@@ -91,14 +91,14 @@ Result<void> DirectoryService::verify(Call& call) {
   // These two begin by verifying the capability, in the same read that they need anyway.
   if (call.operation == kLookupCall || call.operation == kRevokeEntryCall) return {};
   call.generation = WICK_TRY(names_.read([&](View& view) -> Result<uint64_t> {
-    return WICK_TRY(open_directory(view, names_.keys(), names_.id(), call.capability)).generation();
+    return WICK_TRY(open_directory(view, names_, call.capability)).generation();
   }));
   return {};
 }
 
 Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& start,
                                                   const proto::LookupRequest& request) {
-  stored::Directory directory = WICK_TRY(open_directory(view, names_.keys(), names_.id(), start));
+  stored::Directory directory = WICK_TRY(open_directory(view, names_, start));
   if (request.saver() != 0) {
     WICK_TRY(require_rights(start, kRead));
     proto::LookupReply reply;

@@ -29,7 +29,7 @@ proto::FetchedDirectory head_of(const LeasedRead::Opened& directory) {
 
 Result<LeasedRead::Opened> LeasedRead::open(const Capability& capability) {
   cost_ += kCostOfALookup;
-  stored::Directory record = WICK_TRY(open_directory(view_, names_.keys(), names_.id(), capability));
+  stored::Directory record = WICK_TRY(open_directory(view_, names_, capability));
   WICK_TRY(require_rights(capability, kRead));
   return Opened{capability, std::move(record)};
 }

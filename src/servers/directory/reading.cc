@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "servers/directory/keys.h"
+#include "servers/directory/name_group.h"
 
 namespace wick::directory {
 namespace {
@@ -49,15 +50,17 @@ Result<stored::Directory> load_directory(View& view, uint64_t object, std::optio
   return std::move(*directory);
 }
 
-Result<stored::Directory> open_directory(View& view, const ClusterKeys& keys, GroupId group,
-                                         const Capability& capability) {
+Result<stored::Directory> open_directory(View& view, const NameGroup& names, const Capability& capability) {
+  const ClusterKeys& keys = names.keys();
   const uint64_t object = capability.object;
-  if (capability.port != keys.group_key(group).port || group_of(object) != group) {
+  if (capability.port != keys.group_key(names.id()).port || group_of(object) != names.id()) {
     return fail(Code::bad_capability, "the capability is not for an object of this service");
   }
   if (wick::kind_of(object) != ObjectKind::directory) {
     // The capability is verified first, so that only a genuine one learns that it is of the wrong kind.
-    WICK_TRY(keys.mint().verify(capability, 0));
+    const bool is_file = wick::kind_of(object) == ObjectKind::file;
+    WICK_TRY(
+        keys.mint().verify(capability, is_file ? names.catalogue().generation(view, object).value_or(0) : 0));
     return fail(Code::not_directory, "the capability is not for a directory");
   }
   auto directory = WICK_TRY(load_directory(view, object));

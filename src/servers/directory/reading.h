@@ -18,6 +18,8 @@
 
 namespace wick::directory {
 
+class NameGroup;
+
 std::unexpected<Error> held_up();
 std::unexpected<Error> no_such_name(std::string_view name);
 
@@ -30,8 +32,7 @@ std::optional<stored::Directory> find_directory(View& view, uint64_t object);
 Result<stored::Directory> load_directory(View& view, uint64_t object,
                                          std::optional<uint64_t> generation = std::nullopt);
 // The same for a capability that has not been verified. It does not check rights.
-Result<stored::Directory> open_directory(View& view, const ClusterKeys& keys, GroupId group,
-                                         const Capability& capability);
+Result<stored::Directory> open_directory(View& view, const NameGroup& names, const Capability& capability);
 
 // The empty name stands for the whole directory.
 bool is_held(const stored::Directory& directory, std::string_view name);

@@ -13,7 +13,7 @@ Result<stored::Directory> open_record(View& view, const NameGroup& names, const 
   const bool is_here = capability.port == names.group().port() && group_of(capability.object) == names.id() &&
                        wick::kind_of(capability.object) == ObjectKind::directory;
   const auto directory = is_here ? find_directory(view, capability.object) : std::nullopt;
-  if (!directory || !directory->removed()) return open_directory(view, names.keys(), names.id(), capability);
+  if (!directory || !directory->removed()) return open_directory(view, names, capability);
   WICK_TRY(names.keys().mint().verify(capability, directory->generation()));
   return *directory;
 }

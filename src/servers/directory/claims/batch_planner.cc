@@ -97,7 +97,7 @@ class BatchPlanner {
       call.generation = WICK_TRY(prepare_for_other_group(call.capability, part));
     } else {
       call.generation = WICK_TRY(names_.read([&](View& view) -> Result<uint64_t> {
-        return WICK_TRY(open_directory(view, names_.keys(), names_.id(), call.capability)).generation();
+        return WICK_TRY(open_directory(view, names_, call.capability)).generation();
       }));
     }
     WICK_TRY(require_rights(call.capability, kRead | kWrite));
