@@ -78,6 +78,18 @@ class TwoDescriptors(MountTest):
         (self.a / "f").write_bytes(b"second")
         self.assertEqual(os.pread(reader, 99, 0), b"second")
 
+    @known_bug("an edit through another descriptor than the locked one is not merged with other ranges")
+    def test_another_machine_may_change_another_range_meanwhile(self):
+        here, there = Holder(self, self.a), Holder(self, self.b)
+        for descriptor, text in ("locked", "first"), ("other", "second"):
+            (self.b / "f").write_text(text)
+            self.assertEqual(here(f"{descriptor} = os.open('f', os.O_RDWR)"), "ok")
+        self.assertEqual(here("fcntl.lockf(locked, fcntl.LOCK_EX, 1, 0); os.pwrite(other, b'A', 0)"), "ok")
+        self.assertEqual(there("f = os.open('f', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX, 1, 1); "
+                               "os.pwrite(f, b'B', 1); os.close(f)"), "ok")
+        unlocked = here("fcntl.lockf(locked, fcntl.LOCK_UN, 1, 0)")
+        self.assertEqual((unlocked, (self.b / "f").read_text()), ("ok", "ABcond"))
+
     def test_two_threads_append_through_both_at_once(self):
         both = self.open_both("log", "a+b", "a+b")
         fcntl.flock(both[0], fcntl.LOCK_EX)
