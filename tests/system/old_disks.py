@@ -17,10 +17,10 @@ def replace(folder: Path, copy: Path) -> None:
 
 
 def roll_back(folder: Path, copy: Path) -> None:
-    """As a snapshot below the file system does, which leaves each stamp ahead of its change time."""
+    """As a snapshot below the file system does, which leaves each stamp just ahead of its change time."""
     replace(folder, copy)
     for stamp in folder.rglob("original.stamp"):
-        os.utime(stamp, (0, time.time() + 60))
+        os.utime(stamp, (0, time.time() + 9))
 
 
 def forget_memory(cluster: Cluster) -> None:

@@ -53,6 +53,10 @@ class RestoredFolders(ClusterTest):
         self.assert_waits(self.restore('rm -r "$1"/nodes/s?/data/replica/store; cd "$0"; find -type f | '
                                        'while read f; do cmp -s $f "$1"/$f || cp --parents $f "$1"; done'))
 
+    def test_so_do_those_that_are_restored_while_the_clock_is_behind(self) -> None:
+        self.assert_waits(self.restore('rm -r "$1"; cp -a "$0" "$1"; '
+                                       'find "$1" -type f -exec touch -m -r {} -d "+1 hour" {} ";"'))
+
     @known_bug("a backup that 0.3.0 wrote has no stamp, and passes for the original")
     def test_so_do_those_that_an_earlier_release_wrote(self) -> None:
         cluster = self.restore('rm -r "$1"; cp -a "$0" "$1"; rm "$1"/nodes/s?/data/replica/original.stamp')

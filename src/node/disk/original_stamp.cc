@@ -26,7 +26,11 @@ Duration since_epoch(const statx_timestamp& time) { return 1s * time.tv_sec + 1n
 
 Duration wall_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-bool is_ahead(const struct stat& status) { return since_epoch(status.st_mtim) > since_epoch(status.st_ctim); }
+// A greater lead is that of a copy which was made while the clock was behind.
+bool is_ahead(const struct stat& status) {
+  const Duration lead = since_epoch(status.st_mtim) - since_epoch(status.st_ctim);
+  return lead > 0s && lead <= kMostLead;
+}
 
 std::optional<Duration> birth_of(const Path& path) {
   struct statx status{};
