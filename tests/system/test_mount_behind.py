@@ -17,6 +17,9 @@ from mounts import MountTest, shell
 PROGRAM = Path(random_changes.__file__)
 WRITING_PROGRAM = PROGRAM.with_name("random_writes.py")
 
+# A rename publishes a closed file, unless that has been a standard output.
+AS_STANDARD_OUTPUT = "out = os.dup(1); os.dup2(file, 1); os.close(os.dup(file)); os.dup2(out, 1)"
+
 
 def described(directory):
     with contextlib.chdir(directory):
@@ -161,6 +164,7 @@ class BehindTest(MountTest):
         job = self.start_job(f"""mkdir -p d; exec /usr/bin/python3 -c 'if True:
             import ctypes, functools, os, time
             file = os.open("{first_name}", os.O_WRONLY | os.O_CREAT)
+            {AS_STANDARD_OUTPUT}
             os.write(file, b"whole")
             if os.fork() == 0:
                 set_name = functools.partial(ctypes.CDLL(None).prctl, 15)
@@ -169,14 +173,13 @@ class BehindTest(MountTest):
                 os.close(file)
                 set_name(b"closed")
             else:
-                os.close(os.dup(file))
-                os.rename("{first_name}", "d/f")
                 os.close(file)
+                os.rename("{first_name}", "d/f")
                 os.write(1, b"closed\\n")
             time.sleep(100)'""")
         self.assertEqual(job.stdout.readline(), b"closed\n")
         name = eventually(lambda: name_file_of(mark))
-        self.cluster.run("fault", "net", "--delay", "100ms")
+        self.cluster.run("fault", "net", "--delay", "60ms")
         self.addCleanup(self.cluster.run, "fault", "net")
         self.assertEqual(os.listdir(self.b / "d"), [])
         job.stdin.write(b"\n")
@@ -199,11 +202,11 @@ class BehindTest(MountTest):
                 os.write(1, b"\\n")
                 os.read(0, 1)
             file = os.open("{own}/temporary", os.O_WRONLY | os.O_CREAT)
+            {prepare}
             os.write(file, b"{own}")
             if os.fork() != 0:
-                os.close(os.dup(file))
-                os.rename("{own}/temporary", "{other}/f")
                 os.close(file)
+                os.rename("{own}/temporary", "{other}/f")
                 os.write(1, b"\\n")
                 os._exit(os.wait()[1] != 0)
             os.read(0, 1)
@@ -217,7 +220,8 @@ class BehindTest(MountTest):
         for name in "xy":
             (self.a / name).mkdir()
         for own, other in ("xy", "yx"):
-            jobs.append(self.start_job(script.format(own=own, other=other), "--retries", "0"))
+            filled = script.format(own=own, other=other, prepare=AS_STANDARD_OUTPUT)
+            jobs.append(self.start_job(filled, "--retries", "0"))
             self.assertEqual(jobs[-1].stdout.readline(), b"\n")
         self.cluster.run("fault", "net", "--delay", "20ms")
         self.addCleanup(self.cluster.run, "fault", "net")

@@ -400,7 +400,7 @@ for turn in range(1, 16):
     def test_an_interrupted_get_leaves_nothing(self):
         cluster = self.new_cluster().up()
         cluster.run("put", "-", "/large", input=os.urandom(20 << 20))
-        cluster.run("fault", "net", "--delay", "100ms")
+        cluster.run("fault", "net", "--delay", "60ms")
         with cluster.start("get", "/large", "copy") as run:
             eventually(lambda: os.listdir(cluster.scratch), what="a partial file")
             run.send_signal(signal.SIGTERM)
@@ -414,7 +414,7 @@ for turn in range(1, 16):
         real = cluster.scratch / "real"
         real.write_text("old")
         (cluster.scratch / "link").symlink_to("real")
-        cluster.run("fault", "net", "--delay", "100ms")
+        cluster.run("fault", "net", "--delay", "60ms")
         with cluster.start("get", "/large", "link") as run:
             eventually(lambda: len(os.listdir(cluster.scratch)) > 2 or real.stat().st_size != 3,
                        what="a partial file")
