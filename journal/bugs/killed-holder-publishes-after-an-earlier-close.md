@@ -6,8 +6,10 @@
 
 **Cause.** Linux closes the lock's file first. That unlock spared the dying holder's other files, but not those that counted as closed, which any copy's close brings about.
 
-**Fix.** It spares them all. One that was closed for good is published by its own release.
+**Fix.** It spares those too, unless a living descendant of the holder has the file. One that nobody has is published by its own release.
 
-**Cost.** A killed holder's closed file waits for any idle fork that has inherited it, as it would with no lock.
+**A wrong guess** was that it could spare them all. The independent check of that fix had a closed file stay with an idle fork, and the lock's next holder update the version before it.
+
+**Cost.** Linux shows no descriptors of a dying process. So half a file is still published if both it and a child have that open, and a closed one stays back if only a daemon that it has left has it.
 
 **Test.** `test_a_killed_holders_lock_publishes_only_what_it_has_closed` in `tests/system/test_mount_ended_writers.py`.

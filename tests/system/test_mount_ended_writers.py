@@ -42,6 +42,27 @@ frame = open("frame", "wb", 0); frame.write(b"half")
         self.check(program.format("frame.close(); os.kill(os.getpid(), 9)"), "half")
         self.check(program.format("os._exit(0)"), "half")
 
+    def test_it_does_so_although_an_idle_fork_has_the_closed_file(self):
+        (self.a / "ledger").write_text("old")
+        holder = Holder(self, self.a)
+        self.assertEqual(holder("lock = open('lock', 'a'); fcntl.lockf(lock, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(holder("f = open('ledger', 'w'); os.fork() or (os.read(0, 1), os._exit(0)); "
+                                "f.write('new'); f.close()"), "ok")
+        holder.process.kill()
+        holder.process.wait()
+        self.assertEqual((self.b / "ledger").read_text(), "new")
+
+    @known_bug("a killed holder's open file passes for closed if a copy has been closed and a child has one")
+    def test_but_not_a_file_that_both_have_open(self):
+        (self.a / "frame").write_text("old")
+        holder = Holder(self, self.a)
+        self.assertEqual(holder("lock = open('lock', 'a'); fcntl.lockf(lock, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(holder("f = open('frame', 'wb', 0); os.fork() or (os.read(0, 1), os._exit(0)); "
+                                "f.write(b'half'); os.close(os.dup(f.fileno()))"), "ok")
+        holder.process.kill()
+        holder.process.wait()
+        self.assertEqual((self.b / "frame").read_text(), "old")
+
     def test_a_holder_that_is_killed_in_a_slow_lock_call_keeps_no_lock(self):
         (self.a / "db").write_text("rows")
         slow, folder = self.new_mount("w1")

@@ -63,6 +63,21 @@ bool has_shared_range(const LockRanges& held) {
   return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
 
+// Linux closes a dying holder's files in turn, and may have begun with the lock's. A file that has been
+// closed before is still open through a copy, which is the holder's own unless a living child has one.
+// Blocks.
+bool awaits_killed_writer(const Processes& processes, const Inode& file, const std::set<pid_t>& holders) {
+  const std::shared_ptr<Writing> writing = file.writing;
+  const auto is_killed = [&](pid_t process) { return writing->writers.is_being_killed(process); };
+  if (std::ranges::none_of(holders, is_killed)) return false;
+  if (!writing->is(DraftState::pending) && !writing->close_covered) return true;
+  std::set<pid_t> keepers = processes.with_descendants({holders.begin(), holders.end()});
+  std::erase_if(keepers, is_killed);
+  if (!keepers.empty() && processes.any_writes_to(std::move(keepers), file.number)) return false;
+  // Once it has gone, so has the way to its children, but its close has judged the file.
+  return std::ranges::any_of(holders, is_killed);
+}
+
 }  // namespace
 
 Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind)
@@ -304,11 +319,9 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     WICK_TRY(tree_.drafts.publish_all([&](const Inode& each) {
       if (!was_writer || !open.contains(each.writing)) return leaves_memory && &each == &inode;
       keep_from_late_naming(each);
+      if (!unlocker && awaits_killed_writer(tree_.processes, each, finished)) return false;
+      if (!each.unpublished()) return false;
       const bool is_closed = each.writing->is(DraftState::pending) || each.writing->close_covered;
-      // Linux closes a dying holder's files in turn, and may have begun with the lock's. An earlier close may
-      // have been of a copy, and one that was the last publishes the file by itself.
-      const auto is_killed = [&](pid_t process) { return each.writing->writers.is_being_killed(process); };
-      if (!unlocker && std::ranges::any_of(finished, is_killed)) return false;
       const auto ref = each.weak_from_this();
       return each.serial == inode.serial || is_written_by(*each.writing, holder.takers) ||
              stored_to.contains(ref) || (is_closed && holder.closed_by_children.contains(ref)) ||
