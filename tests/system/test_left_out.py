@@ -62,6 +62,13 @@ class LeftOut(ClusterTest):
         cluster.run("node", "start", "s2", "--timeout", 2)
         cluster.error("mkdir", "/lost", "--timeout", 3, node="w0")
 
+    @known_bug("`wick up` stops the heirs too if a left-out server ends")
+    def test_up_leaves_the_heir_serving(self) -> None:
+        cluster = self.leave_out_the_majority()
+        cluster.run("down")
+        cluster.run("up", status=None)
+        self.assertTrue(cluster.nodes()["s2"]["up"])
+
     def test_the_operator_can_go_back_to_it(self) -> None:
         cluster = self.leave_out_the_majority()
         cluster.run("fault", "kill", "s2")
