@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "client/connect/faults.h"
+#include "client/connect/fence_variable.h"
 #include "client/connect/machine_memory.h"
 #include "client/connect/point_file.h"
 #include "client/connect/seeds.h"
@@ -52,6 +53,7 @@ Result<ClientSettings> read_client_settings(const Folder& folder, const std::opt
   client.cluster =
       WICK_TRY(find_cluster(file.cluster, only_login ? Folder{kSystemFolder} : folder, client.seed_names));
   if (const auto job = environment("WICK_SERVICE_JOB")) WICK_TRY(read_number(*job, client.login.service_job));
+  if (const auto fence = environment(kFenceVariable)) WICK_TRY(read_fence(*fence, client.login));
   // A job has its processor's name in that variable, but no folder that describes the node.
   const std::optional<std::string> named = only_login ? std::nullopt : environment("WICK_NODE");
   client.node = node.value_or(named.value_or(usual_node(folder, settings)));

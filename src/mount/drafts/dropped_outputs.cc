@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
+#include "client/connect/fence_variable.h"
 #include "client/names/name_calls.h"
 #include "mount/tree.h"
 
@@ -46,7 +47,8 @@ void DroppedOutputs::begin(const CommandLine& command) {
   };
   std::ranges::for_each(command.arguments, add);
   for (const std::string& setting : command.environment) {
-    if (!setting.starts_with("WICK_ATTEMPT=") && !setting.starts_with("WICK_NODE=")) add(setting);
+    const std::string name = setting.substr(0, setting.find('='));
+    if (name != "WICK_ATTEMPT" && name != "WICK_NODE" && name != kFenceVariable) add(setting);
     if (setting.starts_with("WICK_ATTEMPT=") && setting != "WICK_ATTEMPT=1") tree_.stamps.see_every_look();
   }
   tree_.client.claimant->set_command(digest | 1);

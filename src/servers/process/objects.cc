@@ -36,8 +36,7 @@ uint64_t account_of(const std::string& pass) {
 
 Result<std::shared_ptr<Process>> Objects::prepare(const proto::Descriptor& descriptor,
                                                   std::optional<Fence> fence) {
-  Order order = WICK_TRY(read_order(descriptor, node_));
-  order.login.fence = fence;
+  Order order = WICK_TRY(read_order(descriptor, node_, fence));
   order.login.gate = std::make_shared<OutputGate>(session_);
   WICK_TRY(add_segments(descriptor, order));
   WICK_TRY(add_gateway(descriptor, order));

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <map>
 
+#include "client/connect/fence_variable.h"
 #include "client/jobs/job_paths.h"
 #include "client/jobs/submitter.h"
 #include "platform/linux/mount_table.h"
 #include "protocol/descriptor.h"
+#include "protocol/process_objects.h"
 
 namespace wick::process {
 namespace {
@@ -14,7 +16,7 @@ namespace {
 constexpr uint64_t kLongestTimeLimitMs = std::chrono::years(100) / 1ms;
 constexpr uint32_t kUsualUmask = 022;
 
-void add_environment(const proto::Descriptor& descriptor, const std::string& node, const Capability& root,
+void add_environment(const proto::Descriptor& descriptor, const std::string& node, const Login& login,
                      proto::Plan& plan) {
   std::map<std::string, std::string> values{{"PATH", "/usr/local/bin:/usr/bin:/bin"}, {"HOME", "/tmp"}};
   for (const std::string& setting : descriptor.environment()) {
@@ -23,18 +25,23 @@ void add_environment(const proto::Descriptor& descriptor, const std::string& nod
   }
   values["WICK_NODE"] = node;
   // Only with the network can a job use a login.
-  if (descriptor.network()) values[kMountVariable] = mount_source(root);
+  if (descriptor.network()) values[kMountVariable] = mount_source(login.root);
+  // The run service knows only attempts' fences, and a service asks it about its own.
+  if (descriptor.network() && login.fence && login.fence->slot < kFirstSpawnedSlot)
+    values[kFenceVariable] = fence_text(login);
   if (descriptor.service_job() != 0) values["WICK_SERVICE_JOB"] = std::to_string(descriptor.service_job());
   for (const auto& [name, value] : values) plan.add_environment()->append(name).append("=").append(value);
 }
 
 }  // namespace
 
-Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node) {
+Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node,
+                         std::optional<Fence> fence) {
   WICK_TRY(check_descriptor(descriptor));
   Order order;
   order.login.root = WICK_TRY(Capability::from_wire(descriptor.root()));
   order.login.file_pass = WICK_TRY(Capability::from_wire(descriptor.file_pass()));
+  order.login.fence = fence;
   order.network = descriptor.network();
   order.time_limit = std::chrono::milliseconds(std::min(descriptor.time_limit_ms(), kLongestTimeLimitMs));
   order.grace = std::chrono::milliseconds(descriptor.grace_ms());
@@ -49,7 +56,7 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   }
 
   *order.plan.mutable_arguments() = descriptor.arguments();
-  add_environment(descriptor, node, order.login.root, order.plan);
+  add_environment(descriptor, node, order.login, order.plan);
   order.plan.set_directory(normal_path(descriptor.directory()));
   if (descriptor.has_origin()) *order.plan.mutable_origin() = descriptor.origin();
   *order.plan.mutable_mounts() = descriptor.mounts();

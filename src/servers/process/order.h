@@ -22,7 +22,8 @@ struct Order {
   std::shared_ptr<Gateway> gateway = {};
 };
 
-// Leaves out the segments, the gateway, the gate, the fence and the plan's outputs.
-Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node);
+// Leaves out the segments, the gateway, the gate and the plan's outputs.
+Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node,
+                         std::optional<Fence> fence = std::nullopt);
 
 }  // namespace wick::process

@@ -1,0 +1,14 @@
+# A lost attempt went on saving through a login of its own
+
+**Found by** the independent check of jobs. 0.3.0 has it too.
+
+**Symptom.** A job with `--network` saved with `wick put` or a library, as every C++ service does. Its processor was paused, its retry saved a result, and the first attempt then replaced that.
+Such a service's retry also waited for the lost attempt's handlers for as long as the pause lasted, which 0.3.0 did not.
+
+**Cause.** Only the processor's own client for the job carried the attempt's fence.
+
+**Fix.** The processor puts the fence in `WICK_FENCE`, and a client takes it if its login is for the same cluster. The variable is no part of what makes a retry the same command.
+
+**Cost.** Such a service needs the run group in order to take its port, as one behind the gateway does. A program that clears its environment, or is linked with an earlier release, is not fenced. Nor are its calls to the queue.
+
+**Test.** `tests/system/test_own_logins.py`.
