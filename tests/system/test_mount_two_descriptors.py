@@ -6,7 +6,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import known_bug
-from mounts import MountTest
+from mounts import MountTest, shell
 from test_mount_locks import Holder
 
 
@@ -70,6 +70,24 @@ class TwoDescriptors(MountTest):
         reader = self.locked_reader()
         os.truncate(self.a / "f", 1)
         self.assertEqual(os.pread(reader, 99, 0), b"f")
+
+    def test_it_sees_its_childs_rewrite(self):
+        reader = self.locked_reader()
+        shell("printf second > f", self.a)
+        self.assertEqual(os.pread(reader, 99, 0), b"second")
+
+    @known_bug("a locked descriptor cannot be opened again for writing while it follows another's draft")
+    def test_it_opens_its_descriptor_again_after_a_rewrite(self):
+        reader = self.locked_reader()
+        (self.a / "f").write_bytes(b"second")
+        shell(f"printf ' third' >> /proc/{os.getpid()}/fd/{reader}", self.a)
+
+    @known_bug("a lock's holder misses its own rewrite of a file that has been appended to")
+    def test_it_sees_its_rewrite_after_an_append(self):
+        reader = self.locked_reader()
+        shell("printf ' more' >> f", self.a)
+        (self.a / "f").write_bytes(b"second")
+        self.assertEqual(os.pread(reader, 99, 0), b"second")
 
     @known_bug("a lock's holder misses its own writes through an inode that another process has open")
     def test_it_sees_its_rewrite_although_another_process_has_the_file_open(self):
