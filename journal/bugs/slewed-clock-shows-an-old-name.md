@@ -18,4 +18,4 @@ all its tasks as "paused with its clock stopped".
 
 **Cost.** A cache lease lasts 279 ms instead of 323, and is renewed about a quarter more often. A leader's lasts 211 ms instead of 245. Failovers take as long as before.
 
-**Test.** `LeasedFailover.ASlowHoldersLeaseEndsBeforeAFastLeaderHasWaitedItOut`. `SlewedClocks.AreNotTakenForAStop` is expected to fail.
+**Test.** `LeasedFailover.ASlowHoldersLeaseEndsBeforeAFastLeaderHasWaitedItOut` and `SlewedClocks.AreNotTakenForAStop`.
