@@ -4,7 +4,7 @@ import os
 import subprocess
 import unittest
 
-from cluster import Cluster, ClusterTest
+from cluster import Cluster, ClusterTest, eventually
 
 
 @unittest.skipUnless(os.geteuid() == 0, "it makes namespaces")
@@ -31,6 +31,9 @@ class MachinesTest(ClusterTest):
                 "link set eth0 up gso_max_segs 1")
         machine = self.machines[name] = self.new_cluster()
         machine.prefix = ["nsenter", f"--net=/proc/{network}/ns/net"]
+        # Linux notices a new link's carrier in the background.
+        show = [*machine.prefix, "ip", "link", "show", "eth0"]
+        eventually(lambda: b"state UP" in subprocess.check_output(show), what="the link")
         return machine
 
     def join(self, role: str, name: str) -> Cluster:
