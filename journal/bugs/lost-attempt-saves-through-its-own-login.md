@@ -9,6 +9,9 @@ Such a service's retry also waited for the lost attempt's handlers for as long a
 
 **Fix.** The processor puts the fence in `WICK_FENCE`, and a client takes it if its login is for the same cluster. The variable is no part of what makes a retry the same command.
 
-**Cost.** Such a service needs the run group in order to take its port, as one behind the gateway does. A program that clears its environment, or is linked with an earlier release, is not fenced. Nor are its calls to the queue.
+**Two regressions,** which the independent check of the fix found, are mended. A newer instance of a service in the same attempt no longer waited for the older one's handlers,
+and so lost an update: the servers skipped the wait for any instance of the same job. They now compare the fences too. And a process that was spawned with its parent's environment ended with the parent's attempt.
+
+**Cost.** Such a service needs the run group in order to take its port, as one behind the gateway does. A program that clears its environment, or is linked with an earlier release, is not fenced. Nor are its calls to the queue or to services.
 
 **Test.** `tests/system/test_own_logins.py`.

@@ -14,6 +14,9 @@ had cut a leader's lease from 245 to 211 ms, so each heartbeat now left 11 ms in
 
 **Fix.** The delay is 60 ms, in those two tests and in two of `test_walks`. All four then passed 36 runs.
 
+An independent check took out both safeguards of a close, and the two tests of the mount then failed in 5 and 6 runs of 6. Neither notices the loss of the call in `Drafts::moved` alone, as before.
+It called the change as strict, but found it arguable that the tests were wrong, since 0.3.0 did work at that round trip. The shorter lease is a cost of a fix, and is now in the changelog.
+
 **Cost.** None.
 
 **Test.** Those four.

@@ -118,6 +118,12 @@ class LostAttempts(MountTest):
             shell("rm -f ./*; echo old > v0; ln -s v0 out", self.a)
             self.job(f"mv out bak; {step}; [ $WICK_ATTEMPT = 2 ]", "--output=out", "--retries=1")
 
+    def test_nor_if_another_symlink_has_the_old_ones_time(self):
+        shell("echo 0 > v0; echo 1 > v1; ln -s v0 out; ln -s v1 other; touch -hd @5 out other", self.a)
+        self.job("mv out bak; cp -a other new; mv new out; [ $WICK_ATTEMPT = 2 ]", "--output=out",
+                 "--retries=1")
+        self.assertEqual(os.readlink(self.a / "out"), "v1")
+
     @known_bug("a step that gives up cannot be told from one that has made the same again")
     def test_so_it_does_if_the_retry_has_only_begun_another_version(self):
         shell("echo old > out", self.a)

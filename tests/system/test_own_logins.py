@@ -1,7 +1,9 @@
 """A job's program that has a login of its own is still a part of its attempt."""
 
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
+from cluster import eventually
 from test_gateway import PYTHON, WithPython
 
 import wick
@@ -18,6 +20,20 @@ try:
     test.send(b"saved")
 except wick.Error as error:
     test.send(error.code.encode())
+"""
+
+# Operation 1 holds the older instance's handler until it is told.
+SERVE = """
+import os, sys, time, wick
+def handle(object, rights, operation, payload):
+    if operation == 1:
+        print("held", flush=True)
+        while not os.path.exists("released"):
+            time.sleep(0.05)
+    return sys.argv[1].encode()
+service = wick.Service(wick.connect(), "reloaded.key")
+print(service.capability(), flush=True)
+service.serve(handle)
 """
 
 
@@ -49,6 +65,33 @@ class OwnLogins(WithPython):
         self.assertEqual((job.wait(120).status, self.w.read("/result")), (0, b"2"))
         first.send(b".")
         self.assertEqual((first.recv(99), self.w.read("/result")), (b"fenced", b"2"))
+
+    def test_a_newer_instance_in_the_same_attempt_waits_for_the_older(self):
+        script = '"$@" old & until [ -e reload ]; do sleep 0.05; done; "$@" new'
+        job = self.w.submit(["sh", "-c", script, "sh", PYTHON, "-Bc", SERVE], "/software", service=True,
+                            network=True, env={"WICK_LOGIN": "login.toml"})
+        threads = self.enterContext(ThreadPoolExecutor())
+        self.addCleanup(job.kill)
+        service = eventually(job.logs).split()[0].decode()
+        held = threads.submit(self.w.call, service, 1, timeout=120)
+
+        def is_refused():
+            try:
+                self.assertEqual(self.w.call(service, 2, timeout=1), b"old")
+            except (wick.Error, wick.OutcomeUnknown) as error:
+                return "waits for the handlers of its earlier instance" in str(error)
+        try:
+            eventually(lambda: b"held" in job.logs())
+            self.w.mkdir("/software/reload")
+            eventually(is_refused, 60)
+        finally:
+            self.w.mkdir("/software/released")
+        self.assertEqual([held.result(), self.w.call(service, 2)], [b"old", b"new"])
+
+    def test_a_spawned_process_takes_no_fence_from_its_parent(self):
+        process = self.w.spawn("p0", ["sh", "-c", '[ -z "$WICK_FENCE" ]'], network=True,
+                               env={"WICK_FENCE": "the parent's"})
+        self.assertEqual(process.wait(120).status, 0)
 
     def test_a_retry_is_still_the_same_command(self):
         self.w.mkdir("/logs")

@@ -1,5 +1,6 @@
 #include "client/service/port_tenure.h"
 
+#include "client/names/fences.h"
 #include "client/service/running_attempts.h"
 #include "protocol/outage.h"
 #include "protocol/retry.h"
@@ -57,7 +58,10 @@ Result<void> PortTenure::take() {
 
 proto::Tenure PortTenure::renewal() const {
   proto::Tenure renewal = tenure_;
-  if (client_.login.fence) renewal.set_fenced_job(client_.login.service_job);
+  if (client_.login.fence) {
+    renewal.set_fenced_job(client_.login.service_job);
+    *renewal.mutable_fence() = to_wire(*client_.login.fence);
+  }
   return renewal;
 }
 

@@ -25,7 +25,9 @@ uint64_t lines_size_of(const Inode& log) { return log.entry.size - log.writing->
 
 // What a version keeps when it is renamed. A symlink has no object, and may get a new serial.
 uint64_t identity_of(const Entry& entry) {
-  return entry.kind == EntryKind::symlink ? static_cast<uint64_t>(entry.modified) : entry.capability.object;
+  if (entry.kind != EntryKind::symlink) return entry.capability.object;
+  return XXH3_64bits_withSeed(entry.content.data(), entry.content.size(),
+                              static_cast<uint64_t>(entry.modified));
 }
 
 // Of the first bytes that the task has appended, if it has that many and they can be read. Blocks.
