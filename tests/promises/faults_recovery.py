@@ -8,6 +8,7 @@ import signal
 from collections.abc import Iterator
 from typing import Any
 
+import wick
 from faults import cut_power, long_fault, some
 from faults_storage import three_copies_of_all
 from ground import Ground
@@ -63,6 +64,11 @@ def recover_from_a_minority(ground: Ground) -> Iterator[object]:
     ground.start(names)
     yield names
     recover(ground, ground.servers)
+    # Such a recovery pauses the queue's jobs, and tells the operator to resume them.
+    with wick.connect(dir=ground.dir) as admin:
+        for job in admin.jobs(unfinished=True, all=True):
+            if job.status().paused:
+                job.resume()
 
 
 def upgrade(ground: Ground, names: list[str]) -> None:
