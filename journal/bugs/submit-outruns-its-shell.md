@@ -10,6 +10,8 @@
 
 **Options that lost.** A second look after a fixed time only makes the race rarer. Waiting for sleep alone would hold the command up beside a caller that computes.
 
+A full run of CI then showed the same race in a wrapper that makes the pipe itself, as Python's `subprocess` does: the command refused its input after 10 s. Wrappers are now given the same time to settle.
+
 **Cost.** 50 ms beside such a caller, and at most 10 s beside one that is stopped.
 
 **Test.** `test_nor_does_a_shell_that_is_slow_to_close_its_copy` in `tests/system/test_job_output.py`.

@@ -91,6 +91,14 @@ InputOrigin origin_by(pid_t process, const fs::path& input, bool wraps = false) 
   return error ? InputOrigin::hidden : origin;
 }
 
+// A parent closes its copy of a pipe only after it has forked, and a feeder writes only then.
+InputOrigin settled_origin_by(pid_t process, const fs::path& input, bool wraps = false) {
+  const InputOrigin origin = origin_by(process, input, wraps);
+  if (origin != InputOrigin::shared && origin != InputOrigin::caller) return origin;
+  let_settle(process);
+  return origin_by(process, input, wraps);
+}
+
 // The pipelines of ksh are sockets, whose modes it sets to say which way they go.
 bool is_two_way_socket() {
   struct stat status{};
@@ -105,15 +113,10 @@ InputOrigin origin_of_input() {
   pid_t caller = getppid();
   bool leads_session = getsid(0) == getpid();
   for (; is_wrapper(caller); caller = parent_of(caller)) {
-    if (origin_by(caller, input, true) == InputOrigin::caller) return InputOrigin::caller;
+    if (settled_origin_by(caller, input, true) == InputOrigin::caller) return InputOrigin::caller;
     leads_session |= getsid(0) == caller;
   }
-  InputOrigin origin = origin_by(caller, input);
-  // A shell closes its copy of a pipe only after it has forked this process, and a feeder writes only then.
-  if (origin == InputOrigin::shared || origin == InputOrigin::caller) {
-    let_settle(caller);
-    origin = origin_by(caller, input);
-  }
+  const InputOrigin origin = settled_origin_by(caller, input);
   if (origin != InputOrigin::inherited && is_two_way_socket()) return InputOrigin::hidden;
   if (origin != InputOrigin::pipeline) return origin;
   // Whoever has adopted an orphan says nothing of where its input came from.

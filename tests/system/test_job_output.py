@@ -227,6 +227,16 @@ class Reports(ClusterTest):
         script = f"{wrapper} wick submit echo ran 2> said; [ ! -s said ]"
         self.assertEqual(self.outputs_of_jobs(script), ["ran"])
 
+    def test_even_if_it_is_slow_to_close_the_end_that_it_has_passed_on(self):
+        # The wrapper stops itself before it closes that end. Its shell wakes it.
+        program = ("import os, signal, subprocess as s, sys; read, write = os.pipe(); "
+                   "child = s.Popen(sys.argv[1:], stdin=read); os.kill(os.getpid(), signal.SIGSTOP); "
+                   "os.close(read); sys.exit(child.wait())")
+        script = (f"python3 -c '{program}' wick submit echo ran & "
+                  "until grep -q stopped /proc/$!/status; do sleep 0.05; done; "
+                  "sleep 2; kill -CONT $!; wait $!")
+        self.assertEqual(self.outputs_of_jobs(script), ["ran"])
+
     @known_bug("a pipe that reaches `wick submit` through a script cannot be told from a loop's list")
     def test_and_through_a_shell_function(self):
         self.assertEqual(self.outputs_of_jobs("f() { wick submit sh; :; }; echo echo ran | f"), ["ran"])
