@@ -262,6 +262,28 @@ class LostLocks(MountTest):
         self.assertIn("unfinished", eventually(lambda: self.cluster.text("history", f"{self.name}/ledger")))
         self.assertEqual((self.b / "ledger").read_text(), "")
 
+    def truncate_after_waiting_while_the_lock_is_lost(self):
+        holder, _ = self.hold_lock()
+        (self.b / "f").write_text("first")
+        # A copy in a socket puts the release off, and the next open waits for that.
+        for line in ("import socket; here, there = socket.socketpair(); f = open('f', 'wb', 0)",
+                     "f.write(b'old'); socket.send_fds(here, [b'.'], [f.fileno()])",
+                     "path = os.open('f', os.O_PATH); f.close()"):
+            self.assertEqual(holder(line), "ok")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        holder.begin("there.close(); os.close(os.open(f'/proc/self/fd/{path}', os.O_WRONLY | os.O_TRUNC))")
+        self.take_lock_elsewhere()
+        (self.b / "f").write_text("new")
+        self.cluster.run("fault", "heal")
+        self.assertEqual((holder.answer(), (self.b / "f").read_text()), ("EIO", "new"))
+
+    def test_a_truncation_that_waited_while_the_lock_was_lost_is_refused(self):
+        # The wait ends either just before or just after the mount hears of the loss.
+        for _ in range(5):
+            self.truncate_after_waiting_while_the_lock_is_lost()
+            self.doCleanups()
+
     def test_a_lock_that_nobody_wants_survives_a_change_whose_outcome_is_unknown(self):
         holder, bystander = self.hold_lock("--timeout", "3s")
         self.assertEqual(bystander("os.mkdir('one')"), "ok")

@@ -254,8 +254,13 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   } else if (!begin_writing(tree, request, *inode, flags)) {
     return {};
   }
-  const Result<void> ready =
-      truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
+  Result<void> ready;
+  // A lock may have been lost while the open waited, and only drafts that had changed by then are fenced.
+  if (truncates && tree.locks.is_fenced_thread(request.thread())) {
+    ready = fail(Code::fenced, "its lock was lost");
+  } else if (truncates) {
+    ready = tree.drafts.truncate(*inode, request.thread(), 0, handle.fh);
+  }
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) {
     if (inode->unpublished()) inode->writing->replace_any_version();
