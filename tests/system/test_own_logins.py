@@ -88,9 +88,9 @@ class OwnLogins(WithPython):
             self.w.mkdir("/software/released")
         self.assertEqual([held.result(), self.w.call(service, 2)], [b"old", b"new"])
 
-    def test_a_spawned_process_takes_no_fence_from_its_parent(self):
-        process = self.w.spawn("p0", ["sh", "-c", '[ -z "$WICK_FENCE" ]'], network=True,
-                               env={"WICK_FENCE": "the parent's"})
+    def test_a_spawned_process_is_no_part_of_its_parents_attempt_or_service(self):
+        process = self.w.spawn("p0", ["sh", "-c", '[ -z "$WICK_FENCE$WICK_SERVICE_JOB" ]'], network=True,
+                               env={"WICK_FENCE": "the parent's", "WICK_SERVICE_JOB": "7"})
         self.assertEqual(process.wait(120).status, 0)
 
     def test_a_retry_is_still_the_same_command(self):

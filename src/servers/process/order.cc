@@ -26,8 +26,9 @@ void add_environment(const proto::Descriptor& descriptor, const std::string& nod
   values["WICK_NODE"] = node;
   // Only with the network can a job use a login.
   if (descriptor.network()) values[kMountVariable] = mount_source(login.root);
-  // A process that is spawned with its parent's environment is no part of that attempt.
+  // What is started with its parent's environment is no part of that attempt or service.
   values.erase(kFenceVariable);
+  values.erase("WICK_SERVICE_JOB");
   // The run service knows only attempts' fences, and a service asks it about its own.
   if (descriptor.network() && login.fence && login.fence->slot < kFirstSpawnedSlot)
     values[kFenceVariable] = fence_text(login);
