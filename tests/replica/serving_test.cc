@@ -289,5 +289,26 @@ TEST(Roster, AServerLostForGoodIsReplaced) {
   });
 }
 
+TEST(NewServer, IsReadyOnlyOnceTheGroupCanDoWithoutAnother) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Rig rig(seed);
+    rig.run(2, [&](Rig::Client& client) {
+      const Rig::Node& third = rig.node(rig.add_server());
+      const Instant deadline = rig.loop().now() + 30s;
+      const auto is_ready = [&] {
+        if (third.replicas == nullptr) return false;
+        const auto status = third.replicas->status(kGroup);
+        return status.voting || !status.member;
+      };
+      while (!is_ready()) {
+        ASSERT_LT(rig.loop().now(), deadline);
+        rig.loop().sleep_for(20us);
+      }
+      rig.kill(rig.leader(kGroup) == 1 ? 2 : 1);
+      EXPECT_OK(client.add(kGroup));
+    });
+  }
+}
+
 }  // namespace
 }  // namespace wick::test

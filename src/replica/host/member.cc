@@ -290,9 +290,12 @@ GroupStatus Member::status() const {
   const Members& members = news_.members();
   GroupStatus status{.leader = news_.leader(), .members = {members.voters().begin(), members.voters().end()}};
   std::ranges::sort(status.members);
-  const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
-  status.member = expected || is_member(members, host_.self);
-  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self) &&
+  // A new server may hear from the leader before that has added it.
+  status.member = among(host_.placement[id_], host_.self) || is_member(members, host_.self);
+  // Until its promotion is committed, the group still needs a majority of the earlier voters.
+  const bool is_promoted =
+      own.index() <= raft_.commit() || among(raft_.log().earlier_members().voters(), host_.self);
+  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self) && is_promoted &&
                   !is_halted() && digests_.contested_by() == 0;
   status.trusted = raft_.trusted() && !is_halted();
   status.applied = applied();
