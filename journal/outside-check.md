@@ -456,12 +456,22 @@ Servers log "mended blob" every few seconds under this load with no damage at al
 - When a run is stuck, the judge reads the record while the clients still write it. Reads in its last second then seem to give what was never written.
 - The interrupted rekey killed servers that its command had already told to stop. That crashed the last run on three servers, which was not repeated.
 
-### The last check
+### The last check of 0.3.0
 
-[The manual](../docs/promises.md#the-last-check) has its counts. It ran on `cce6b9b`, and the large run was:
+It ran on `cce6b9b`, at a load of 80 to 175: 46 faults and 416,446 operations on three servers, 49 and 333,111 on five, and 25 and 419,199 on 1,012 nodes. Nothing was lost, and no answer was wrong.
+In each, two removals of a dead workstation's tree failed without excuse, as did 587,618 of a peak's calls in the last. That large run was:
 
     check.py FOLDER --long --servers 12 --processors 700 --workstations 300 --disks 1 --hold 6 --seed 3 --seconds 420 --peak 90
 
 In its third peak, the calls that were held back rose over 5 s to all 60,000 a second, and ended after 12 s. Eight servers had paused 15 s before, two name groups had just been
 added, and a processor joined and another was expelled meanwhile. The worst server waited for a core for 72% of those seconds, and for 77% of the minute before, in which no call
 failed. The check's own clients did more than before, so the servers' starvation does not explain it. The benchmark's own share of the cores was not recorded.
+
+### The last check of 0.4.0
+
+[The manual](../docs/promises.md#the-last-check) has its counts. The large run had the command above. Its six breaches were not all traced: five failed calls of the pool's `counter` service fell in the first peak,
+while only a fleet's machines were being harmed. The service moved three times or more, although no processor was logged as silent.
+
+An independent check ran the small ones on `655e3645`: 41 faults and 264,599 operations on three servers, and 48 and 345,312 on five. They found [an emptied file](bugs/lost-locks-holder-empties-a-file.md)
+and [a fault of the check](bugs/long-check-left-a-service-paused.md). Both left out the upgrades, in silence, since `build/next` had not been built.
+Its own load and checker then found no breach in 617,045 calls under 92 faults. By its count, about 120 of the 232 promises that it was given have no rule in this check.
