@@ -472,6 +472,6 @@ failed. The check's own clients did more than before, so the servers' starvation
 [The manual](../docs/promises.md#the-last-check) has its counts. The large run had the command above. Its six breaches were not all traced: five failed calls of the pool's `counter` service fell in the first peak,
 while only a fleet's machines were being harmed. The service moved three times or more, although no processor was logged as silent.
 
-An independent check ran the small ones on `655e3645`: 41 faults and 264,599 operations on three servers, and 48 and 345,312 on five. They found [an emptied file](bugs/lost-locks-holder-empties-a-file.md)
+Before the last fixes, an independent check ran the small ones on `655e3645`: 41 faults and 264,599 operations on three servers, and 48 and 345,312 on five. They found [an emptied file](bugs/lost-locks-holder-empties-a-file.md)
 and [a fault of the check](bugs/long-check-left-a-service-paused.md). Both left out the upgrades, in silence, since `build/next` had not been built.
 Its own load and checker then found no breach in 617,045 calls under 92 faults. By its count, about 120 of the 232 promises that it was given have no rule in this check.
