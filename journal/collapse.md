@@ -80,7 +80,7 @@ loss and half a busy core for the server, the medians of three rounds went from 
 
 ## Adding groups at the peak
 
-[One check](outside-check.md#the-last-check) saw calls go unanswered for 12 s after two name groups were added. `bench_outages growth 120 SLOWNESS 1` stages a harsher order: eight servers of twelve pause for 3 s, and the
+[One check](outside-check.md#the-last-check-of-030) saw calls go unanswered for 12 s after two name groups were added. `bench_outages growth 120 SLOWNESS 1` stages a harsher order: eight servers of twelve pause for 3 s, and the
 groups and a processor are added as they resume. These are single runs, and no call failed in any.
 
 | Slowness | The last slow call ends, s | The same with no groups added |
