@@ -3,6 +3,6 @@
 
 namespace wick {
 
-VersionRange built_versions() { return {.oldest = 4, .newest = 5}; }
+VersionRange built_versions() { return {.oldest = 4, .newest = 6}; }
 
 }  // namespace wick
