@@ -53,6 +53,10 @@ struct Command {
   std::string intended_program = {};
   std::vector<Capability> callable = {};   // Users' services that it may call, through its gateway.
   std::optional<KnownFolder> origin = {};  // It does not start if that path has come to mean another folder.
+  std::optional<proto::ProcessOwner> owner = {};  // With none, it is user and group 1000.
+  std::vector<proto::ResourceLimit> resource_limits = {};
+  bool real_identity = false;    // It sees its processor's host name, host id and network address.
+  bool licence_servers = false;  // It may reach those that its processor's settings list.
 
   Result<proto::Descriptor> describe(const Login& login) const;
 };
@@ -188,7 +192,7 @@ class Jobs {
   Result<void> rush(uint64_t id, Rush how);
   // These calls need the admin pass. Setting a limit with no count lifts it.
   Result<void> tag(std::string_view tag, std::span<const std::string> processors, bool present = true);
-  Result<void> set_limit(std::string_view name, std::optional<uint32_t> count);
+  Result<void> set_limit(std::string_view name, std::optional<uint32_t> count, bool per_machine = false);
   Result<void> set_share(std::string_view show, std::optional<uint32_t> weight);
   Result<void> set_wrangler(std::string_view user, bool granted = true);
   Result<uint64_t> account_of(std::string_view user);

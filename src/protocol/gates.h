@@ -41,6 +41,8 @@ enum class Gate : ProtocolVersion {
   breaks = 5,
   // Servers act on what a recovery may have lost. It goes by their builds, since no group may have a leader.
   doubts = 5,
+  // A counted limit can count processors instead of tasks.
+  limits_per_machine = 6,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

@@ -41,6 +41,7 @@ struct NodeConfig {
   uint32_t slots = 1;
   size_t file_cache_ceiling = 0;  // Its cache grows to this while the machine has memory to spare.
   std::vector<std::string> jobs_see;
+  std::vector<std::string> licence_servers = {};
 
   PortKey key() const;
   proto::ServerRecord server_record() const;

@@ -21,6 +21,7 @@ struct Settings {
   std::optional<uint32_t> server_cores;  // Its share of the machine's, if not given.
   std::optional<ByteSize> file_cache;
   std::vector<std::string> jobs_see;
+  std::vector<std::string> licence_servers = {};  // HOST:PORT.
   ServerSettings servers;
 };
 

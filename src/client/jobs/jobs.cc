@@ -78,6 +78,10 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
   process.set_one_stream(one_stream);
   process.set_umask(umask);
   process.set_intended_program(intended_program);
+  if (owner) *process.mutable_owner() = *owner;
+  process.mutable_resource_limits()->Add(resource_limits.begin(), resource_limits.end());
+  process.set_real_identity(real_identity);
+  process.set_licence_servers(licence_servers);
   if (origin) {
     process.mutable_origin()->set_path(origin->path);
     process.mutable_origin()->set_inode(origin->inode);

@@ -16,10 +16,11 @@ Result<void> Jobs::tag(std::string_view tag, std::span<const std::string> proces
   return {};
 }
 
-Result<void> Jobs::set_limit(std::string_view name, std::optional<uint32_t> count) {
+Result<void> Jobs::set_limit(std::string_view name, std::optional<uint32_t> count, bool per_machine) {
   proto::LimitSetting setting;
   setting.set_name(std::string(name));
   if (count) setting.set_count(*count);
+  setting.set_per_machine(per_machine);
   const Capability pass = WICK_TRY(admin_pass_of(client_));
   WICK_TRY(
       proto::RunStub(client_.session.kernel()).set_limit(pass, setting, WICK_TRY(via_run_group(client_))));

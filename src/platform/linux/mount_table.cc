@@ -44,6 +44,7 @@ std::vector<MountRecord> read_mount_table() {
     take_until(line, " - ");
     mount.type = take_field(line);
     mount.source = take_field(line);
+    mount.options = take_field(line);
   }
   return table;
 }

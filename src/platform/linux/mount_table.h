@@ -18,6 +18,7 @@ struct MountRecord {
   std::filesystem::path folder;
   std::string type;
   std::string source;
+  std::string options = {};  // Of its file system, with commas between.
 };
 
 // The oldest first.
