@@ -85,6 +85,7 @@ class FileSystem(contextlib.ExitStack):
         self.folder = scratch / self.name
         self.folder.mkdir()
         self.mounts = 0
+        self.scatters_reads = False  # Then it is tuned not to read ahead.
 
     def start(self) -> None:
         pass
@@ -111,7 +112,7 @@ class FileSystem(contextlib.ExitStack):
         point.mkdir()
         client = self.spawn(*command)
         wait_until(point.is_mount)
-        if read_ahead := os.environ.get("READ_AHEAD_KIB", self.read_ahead_kib):
+        if read_ahead := os.environ.get("READ_AHEAD_KIB", "" if self.scatters_reads else self.read_ahead_kib):
             Path(f"/sys/class/bdi/0:{os.minor(point.stat().st_dev)}/read_ahead_kb").write_text(read_ahead)
         try:
             yield point
@@ -167,7 +168,8 @@ class MooseFs(FileSystem):
 
     def mount_command(self, point: Path) -> list[str | Path]:
         caching = [f"mfs{kind}cacheto=60" for kind in ("attr", "entry", "direntry", "negentry")]
-        return ["mfsmount", "-f", "-H", HOSTS[0], "-o", ",".join(["mfsnice=0", *caching]), point]
+        reading = ["mfsreadaheadleng=0"] if self.scatters_reads else []
+        return ["mfsmount", "-f", "-H", HOSTS[0], "-o", ",".join(["mfsnice=0", *caching, *reading]), point]
 
 
 class SeaweedFs(FileSystem):

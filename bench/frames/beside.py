@@ -13,7 +13,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from run import ON_POOL, Outcome, job, make_shot, parse_options, render, report_times
+from pools import ON_POOL
+from report import report_times
+from run import parse_options
+from shot import Outcome, Place, make_shot
 
 from rivals import WICK, run, wait_until
 
@@ -21,7 +24,7 @@ from rivals import WICK, run, wait_until
 def main() -> None:
     def on_pool(number: int) -> Outcome:
         time.sleep(max(0, began + number / rate - time.monotonic()))
-        return job(point / "shot", [*ON_POOL, "python3", "frame.py", str(number)], f"out/{number}")
+        return Place(point / "shot", [point / "shot"], ON_POOL).frame(number)
 
     rate = float(sys.argv.pop(1))
     options = parse_options()
@@ -30,7 +33,7 @@ def main() -> None:
         folder, point = scratch / "local", scratch / "mount"
         shot = make_shot(folder, options)
         run(WICK, "put", "-r", folder, "/shot", "--timeout", "10m")
-        local = render(folder, [], options)
+        local = Place(folder, [folder]).render(options)
         wait_until(lambda: not json.loads(run(WICK, "status", "--json")).get("files_short_of_third_copy"))
         point.mkdir()
         run(WICK, "mount", point)

@@ -1,14 +1,26 @@
-"""Tiled, mipmapped TIFF textures of noise. They are not compressed, so each tile's place can be computed."""
+"""Tiled, mipmapped textures of noise. A `.tif` is not compressed, so each tile's place can be computed."""
 
 import os
 import struct
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+FORMATS = ("tif", "tx", "exr")
 HEADER_SIZE = 8
 FORMAT_NAME = b"Plain Texture\0"
 TAG_COUNT = 11
 SHORT, LONG, TEXT = 3, 4, 2
+MAKE_TEXTURE = """
+import sys, numpy, OpenImageIO as library
+name, (side, tile_side, channels) = sys.argv[1], map(int, sys.argv[2:])
+settings = library.ImageSpec()
+settings.tile_width = settings.tile_height = tile_side
+settings.set_format("half" if name.endswith(".exr") else "uint8")
+image = library.ImageBuf(numpy.random.randint(0, 256, (side, side, channels), numpy.uint8))
+if not library.ImageBufAlgo.make_texture(library.MakeTxTexture, image, name, settings):
+    sys.exit(library.geterror())
+"""
 
 
 @dataclass(frozen=True)
@@ -42,6 +54,14 @@ class Texture:
         return self.level_offset(self.levels())
 
     def write(self, folder: Path) -> None:
+        (self._write_plain if self.name.endswith(".tif") else self._write_compressed)(folder)
+
+    def _write_compressed(self, folder: Path) -> None:
+        """As `maketx` does. Only Debian's own Python has the library."""
+        shape = map(str, (self.side, self.tile_side, self.channels))
+        subprocess.run(["/usr/bin/python3", "-c", MAKE_TEXTURE, folder / self.name, *shape], check=True)
+
+    def _write_plain(self, folder: Path) -> None:
         with open(folder / self.name, "wb") as file:
             file.write(struct.pack("<2sHI", b"II", 42, HEADER_SIZE))
             for level in range(self.levels()):
