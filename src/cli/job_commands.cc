@@ -5,9 +5,9 @@
 #include <cstring>
 #include <map>
 
-#include "cli/job_input.h"
 #include "cli/job_options.h"
 #include "cli/output.h"
+#include "cli/submitted_input.h"
 #include "client/jobs/each.h"
 #include "wick/processes.h"
 #include "wick/service.h"
@@ -92,8 +92,10 @@ OutputSink labelled_output(Command& command) {
 }  // namespace
 
 Result<void> submit_command(Command& command) {
+  std::optional<std::string> input;
+  command.option("--input", input, "a local file that is its standard input, or - for yours");
   JobRequest request = parse_job_request(command, JobOption::Scope::queued_job);
-  request.process.input = WICK_TRY(submitted_input());
+  request.process.input = WICK_TRY(submitted_input(input));
   return command.with_client([&](Client& client) -> Result<void> {
     WICK_TRY(request.resolve(client));
     return print_started(command, WICK_TRY(Jobs(client).submit(request.process, request.options)));

@@ -9,10 +9,7 @@
 
 #include <cerrno>
 
-#include "cli/input_origin.h"
-#include "cli/output.h"
 #include "platform/linux/descriptor.h"
-#include "protocol/descriptor.h"
 
 namespace wick::cli {
 namespace {
@@ -20,18 +17,16 @@ namespace {
 constexpr size_t kStartSize = 16 << 10;
 constexpr size_t kPieceSize = 256 << 10;
 constexpr size_t kMaxReplayed = 64 << 20;
-constexpr int kMillisecondsForCaller = 200;
-constexpr int kMillisecondsForWriter = 10'000;
 
-bool is_readable(int within_milliseconds = 0) {
+bool is_readable() {
   pollfd input{STDIN_FILENO, POLLIN, 0};
-  return poll(&input, 1, within_milliseconds) == 1;
+  return poll(&input, 1, 0) == 1;
 }
 
 // Whether the input has ended, so that all its bytes can be read without waiting.
-bool is_complete(mode_t type, int within_milliseconds = 0) {
+bool is_complete(mode_t type) {
   pollfd input{STDIN_FILENO, POLLRDHUP, 0};
-  return type == S_IFREG || poll(&input, 1, within_milliseconds) == 1;
+  return type == S_IFREG || poll(&input, 1, 0) == 1;
 }
 
 // For a file, FIONREAD would give only the low 32 bits.
@@ -62,72 +57,7 @@ ssize_t peek(mode_t type, off_t origin, std::string& piece) {
   return size > 0 ? read(copy.get(), piece.data(), piece.size()) : size;
 }
 
-Error too_much_input() {
-  return {Code::too_large,
-          "a submitted job's input must end within 1 MiB; have it read a file, and give it /dev/null"};
-}
-
-Error unending_input() {
-  return {Code::too_large,
-          "a submitted job's input did not end within 10 s, and may be its caller's; give it a file or "
-          "/dev/null"};
-}
-
-// For an input that has ended, and that the caller may go on reading.
-Result<std::string> copy_whole_input(mode_t type) {
-  const off_t size = bytes_waiting();
-  if (size <= 0) return "";
-  if (std::cmp_greater(size, kMaxDescriptorSize)) return fail(too_much_input());
-  std::string input(size, '\0');
-  const ssize_t copied = peek(type, 0, input);
-  // Another has been reading it, so it was not for the job.
-  if (bytes_waiting() < size) return "";
-  if (copied != size) return fail(Code::io, "cannot read the standard input");
-  return input;
-}
-
-// A shell waits for all of a pipeline anyway, so a slow first stage gets all the time that it needs.
-Result<std::string> take_whole_input(InputOrigin origin) {
-  std::string input(kMaxDescriptorSize + 1, '\0');
-  bool has_warned = false;
-  for (size_t size = 0; size < input.size();) {
-    while (!is_readable(kMillisecondsForWriter)) {
-      if (origin == InputOrigin::caller) return fail(unending_input());
-      if (!std::exchange(has_warned, true))
-        print_error("the job is submitted once its standard input has ended; give it /dev/null for none");
-    }
-    const ssize_t got = read(STDIN_FILENO, &input[size], input.size() - size);
-    if (got == 0) return input.substr(0, size);
-    if (got < 0 && errno != EINTR && errno != EAGAIN) return system_error("cannot read the standard input");
-    size += std::max<ssize_t>(got, 0);
-  }
-  return fail(too_much_input());
-}
-
 }  // namespace
-
-Result<std::string> submitted_input() {
-  struct stat status{};
-  if (fstat(STDIN_FILENO, &status) != 0) return "";
-  const mode_t type = status.st_mode & S_IFMT;
-  // A file that has been begun is a loop's list, or the calling script.
-  if (type == S_IFREG && lseek(STDIN_FILENO, 0, SEEK_CUR) == 0) return copy_whole_input(type);
-  if (type != S_IFIFO && type != S_IFSOCK) return "";
-  const InputOrigin origin = origin_of_input();
-  if (origin == InputOrigin::pipeline ||
-      (origin == InputOrigin::caller && is_readable(kMillisecondsForCaller)))
-    return take_whole_input(origin);
-  if (origin != InputOrigin::inherited && origin != InputOrigin::caller) {
-    fcntl(STDIN_FILENO, F_SETPIPE_SZ, kMaxDescriptorSize);
-    const bool is_meant = origin == InputOrigin::wrapped ||
-                          (origin == InputOrigin::shared && is_readable(kMillisecondsForCaller));
-    if (is_complete(type, is_meant ? kMillisecondsForWriter : kMillisecondsForCaller))
-      return copy_whole_input(type);
-    if (is_meant) return fail(unending_input());
-  }
-  if (bytes_waiting() > 0) print_error("the job gets no standard input, since that pipe may be its caller's");
-  return "";
-}
 
 JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(replayed), reading_(loop, 1) {
   if (struct stat status{}; fstat(STDIN_FILENO, &status) == 0) type_ = status.st_mode & S_IFMT;

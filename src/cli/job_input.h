@@ -14,9 +14,6 @@
 
 namespace wick::cli {
 
-// All the input of a job that is only submitted. What may be a loop's list is not consumed.
-Result<std::string> submitted_input();
-
 class JobInput {
  public:
   // With `replayed`, all of it is kept, for several attempts to read.

@@ -1,6 +1,5 @@
 // The library that /etc/ld.so.preload puts in every job. It answers path calls from the shared index where
-// that is certain to be what FUSE would say, and passes everything else on. It also records who is given each
-// pipe.
+// that is certain to be what FUSE would say, and passes everything else on.
 //
 // A program may bring a C library of its own, as old as glibc 2.17. So this one asks for no symbol version,
 // and calls nothing newer than that.
@@ -9,12 +8,10 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
-#include <clocale>
 #include <cstdarg>
 #include <cstdio>
 
 #include "preload/answers.h"
-#include "preload/input_recorder.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
 #include "protocol/saving.h"
@@ -38,22 +35,6 @@ struct Next {
   const int saved = errno;
   job_view.read_mount_list();
   errno = saved;
-  input_recorder.started_program();
-}
-
-int after_duplicating(int descriptor) {
-  if (descriptor == STDIN_FILENO) input_recorder.replaced_input();
-  return descriptor;
-}
-
-ssize_t after_reading(int descriptor, ssize_t taken) {
-  if (descriptor == STDIN_FILENO && taken > 0) input_recorder.has_read_input();
-  return taken;
-}
-
-int after_making_pipe(int result, const int* ends) {
-  if (result == 0) input_recorder.made_pipe(ends[0]);
-  return result;
 }
 
 // Before 2.33 glibc has only the `__xstat` family, and since then that family has no default version. A
@@ -268,41 +249,6 @@ int flock(int descriptor, int how) noexcept {
   const int error = errno;
   (*next)(descriptor, LOCK_UN);
   return refuse(error);
-}
-
-ssize_t read(int descriptor, void* bytes, size_t size) {
-  WICK_NEXT(read);
-  if (descriptor != STDIN_FILENO) return (*next)(descriptor, bytes, size);
-  return after_reading(descriptor, (*next)(descriptor, bytes, size));
-}
-ssize_t splice(int from, loff_t* from_offset, int to, loff_t* to_offset, size_t size, unsigned flags) {
-  WICK_NEXT(splice);
-  return after_reading(from, (*next)(from, from_offset, to, to_offset, size, flags));
-}
-// Even a program that only sleeps calls this, which reads the aliases of locales.
-char* setlocale(int category, const char* locale) noexcept {
-  WICK_NEXT(setlocale);
-  return input_recorder.without_counting([&] { return (*next)(category, locale); });
-}
-int dup(int from) noexcept {
-  WICK_NEXT(dup);
-  return after_duplicating((*next)(from));
-}
-int dup2(int from, int to) noexcept {
-  WICK_NEXT(dup2);
-  return after_duplicating((*next)(from, to));
-}
-int dup3(int from, int to, int flags) noexcept {
-  WICK_NEXT(dup3);
-  return after_duplicating((*next)(from, to, flags));
-}
-int pipe(int ends[2]) noexcept {
-  WICK_NEXT(pipe);
-  return after_making_pipe((*next)(ends), ends);
-}
-int pipe2(int ends[2], int flags) noexcept {
-  WICK_NEXT(pipe2);
-  return after_making_pipe((*next)(ends, flags), ends);
 }
 
 // A program built with AddressSanitizer refuses to start unless that library comes first in this list. So in

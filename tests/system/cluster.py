@@ -138,7 +138,9 @@ class Cluster:
             seconds: float = 180) -> "subprocess.CompletedProcess[bytes]":
         """Runs `wick WORDS`, and fails the test unless it exits with `status`; None takes any."""
         pipe = subprocess.PIPE
-        with self.start(*words, node=node, env=env, stdin=pipe, stdout=pipe, stderr=pipe) as process:
+        # `submit` would warn of a pipe that it finds still open.
+        source = subprocess.DEVNULL if not input and "submit" in words else pipe
+        with self.start(*words, node=node, env=env, stdin=source, stdout=pipe, stderr=pipe) as process:
             try:
                 out, err = process.communicate(input, timeout=seconds)
             finally:

@@ -44,8 +44,7 @@ class SandboxTest(ClusterTest):
     def test_only_tmp_and_the_name_space_are_writable(self):
         writable = self.shell("awk '$4 !~ /^ro/ {last[$2] = 1} $4 ~ /^ro/ {delete last[$2]} "
                               "END {for (path in last) print path}' /proc/mounts")
-        self.assertEqual(sorted(writable.split()),
-                         ["/dev/shm", "/etc/wick-inputs", "/tmp", "/var/tmp", "/wick"])
+        self.assertEqual(sorted(writable.split()), ["/dev/shm", "/tmp", "/var/tmp", "/wick"])
         self.assertEqual(self.shell("echo a >/dev/stdout; echo b >/dev/null; echo c >~/c; cat ~/c"), "a\nc")
         self.assertEqual(self.shell("ls -A /tmp"), "")
 

@@ -21,4 +21,12 @@ inline proto::Ending make_ending(proto::Ending::Cause cause, std::string reason,
   return ending;
 }
 
+// A reason stands in place of the exit status, so the first one gives that too.
+inline void add_to_reason(proto::Ending& ending, const std::string& more) {
+  if (more.empty()) return;
+  if (ending.reason().empty() && ending.cause() == proto::Ending::EXITED)
+    ending.set_reason("it exited with status " + std::to_string(ending.status()));
+  ending.set_reason(ending.reason().empty() ? more : ending.reason() + ". " + more);
+}
+
 }  // namespace wick::process

@@ -28,12 +28,6 @@ constexpr Duration kLookupTimeout = 2s;  // A kill is noticed only between tries
 constexpr Duration kOwnerCheckPause = 1s;
 constexpr Duration kLookupPause = 100ms;
 
-std::string reason_with(const Ending& ending, const std::string& more) {
-  if (!ending.reason().empty()) return ending.reason() + ". " + more;
-  return ending.cause() == Ending::EXITED ? fmt::format("it exited with status {}. {}", ending.status(), more)
-                                          : more;
-}
-
 }  // namespace
 
 Process::Process(Session& session, Sandboxes& sandboxes, Order order)
@@ -252,7 +246,7 @@ void Process::live() {
   output_taken_.wait_for([this] { return out_.untaken() + err_.untaken() == 0; });
   if (terminated_) ending.MergeFrom(*terminated_);
   if (killed_) ending.MergeFrom(*killed_);
-  if (!unfinished.empty()) ending.set_reason(reason_with(ending, unfinished));
+  add_to_reason(ending, unfinished);
   ending.set_unfinished(unfinished);
   if (before_failing_ && (ending.cause() != Ending::EXITED || ending.status() != 0)) before_failing_();
   ending.set_settled_us(age_in_microseconds());
@@ -319,7 +313,7 @@ void Process::await_last_pass() {
 Ending Process::run() {
   const uint64_t started = age_in_microseconds();
   Timer time_limit(loop_, [&] {
-    // What it has left behind has a limit of its own, unless it turns out to be a filter.
+    // What it has left behind has the grace period in any case.
     if (sandbox_->command_has_exited()) return time_limit.start(loop_.now() + kLookupPause);
     terminate(Ending::TIME_LIMIT,
               fmt::format("it ran past its time limit of {:g} s", order_.time_limit / 1.0s));

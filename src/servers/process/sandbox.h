@@ -46,8 +46,8 @@ class Sandbox {
   // Whether one of its processes is blocked until its input has more. Ask every `kInputPulse`, since the
   // answer may be that old.
   virtual bool awaits_input() const = 0;
-  // True while `run` waits only for the processes that the command has left behind, and none of them
-  // is a filter that has outlasted the rest.
+  // True while `run` waits only for the processes that the command has left behind, until those have worked
+  // for longer than the grace period.
   virtual bool command_has_exited() const { return false; }
   // While it is held no output is passed on, so a command that goes on writing waits.
   virtual void hold_output(bool held) = 0;

@@ -87,8 +87,9 @@ void explain_tasks(Farm& farm, const Job& job, proto::TaskPage& page) {
 void add_outcome(proto::TaskStatus& task, const proto::Attempt& attempt) {
   if (attempt.number() != task.attempts()) return;
   task.set_node(attempt.node());
-  if (task.state() != proto::FAILED) return;
   const proto::Ending& ending = attempt.ending();
+  if (task.state() == proto::SUCCEEDED) task.set_why(ending.reason());
+  if (task.state() != proto::FAILED) return;
   task.set_why(ending.reason().empty() ? fmt::format("exit status {}", ending.status()) : ending.reason());
 }
 

@@ -24,14 +24,13 @@
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
-#include "servers/process/sandbox/given_pipes.h"
 #include "servers/process/sandbox/gpu_mounts.h"
 #include "servers/process/sandbox/host_identity.h"
 #include "servers/process/sandbox/input_tracer.h"
+#include "servers/process/sandbox/leftovers.h"
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
-#include "servers/process/sandbox/stragglers.h"
 #include "servers/process/sandbox/temporary_folders.h"
 
 namespace wick::process {
@@ -40,6 +39,7 @@ namespace {
 // Memory is measured this often. A process can touch a few GB of new memory a second, so it can overshoot by
 // tens of MB.
 constexpr int kMeterMilliseconds = 20;
+constexpr std::array kRequestsToEnd = {SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGKILL};
 
 Result<DescriptorPair> make_pipe(Identity owner) {
   std::array<int, 2> ends{};
@@ -109,6 +109,13 @@ Result<void> choose_process_ids(uint32_t turn) {
   return write_file(AT_FDCWD, "/proc/sys/kernel/ns_last_pid", std::to_string(last));
 }
 
+// They are stopped first, so that none takes another's death for the end of its input. One that gets any
+// other signal than SIGKILL acts on it once it is continued.
+void stop_and_signal(pid_t whom, int signal) {
+  kill(whom, SIGSTOP);
+  kill(whom, signal);
+}
+
 class Keeper {
  public:
   Keeper(const Template& shared, int socket) : shared_(shared), socket_(socket) {}
@@ -137,10 +144,9 @@ class Keeper {
     WICK_TRY(make_read_only("/segments"));
 
     const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
-    WICK_TRY(GivenPipes::mount_folder(input[0].get()));
     DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
     DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
-    streams_ = {inode_of(input[0]), inode_of(out[0]), inode_of(err[0])};
+    input_inode_ = inode_of(input[0]);
     outputs_ = {std::move(out[0]), std::move(err[0])};
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
@@ -175,7 +181,7 @@ class Keeper {
       std::array<pollfd, 3> sources{
           {{socket_, POLLIN}, {child_signals_.get(), POLLIN}, {last_moment_.get(), POLLIN}}};
       const int usual = meter_ || status_ ? kMeterMilliseconds : -1;
-      const int pause = stragglers_ ? static_cast<int>(stragglers_->pause().count()) : usual;
+      const int pause = leftovers_ ? static_cast<int>(leftovers_->pause().count()) : usual;
       poll(sources.data(), sources.size(), meter_ ? std::min(pause, usual) : pause);
       if (sources[0].revents != 0) {
         const std::optional<Received> order = receive_note(socket_);
@@ -183,14 +189,13 @@ class Keeper {
         WICK_TRY(obey(*order));
       } else if (sources[2].revents != 0) {
         last_moment_ = {};
-        // They are stopped first, so that none takes another's death for the end of its work.
-        for (const int signal : {SIGSTOP, SIGKILL}) kill(-1, signal);
+        stop_and_signal(-1, SIGKILL);
         WICK_TRY(send_note(socket_, {.kind = Note::Kind::out_of_time}));
       }
       if (meter_ && meter_->over_limit()) {
         peak_memory_ = meter_->peak();
         meter_.reset();
-        kill(-1, SIGKILL);
+        stop_and_signal(-1, SIGKILL);
         WICK_TRY(send_note(socket_, {.kind = Note::Kind::over_memory}));
       }
     }
@@ -244,17 +249,29 @@ class Keeper {
     }
     if (order.kind == Note::Kind::terminate) {
       terminating_ = true;
-      kill(-1, SIGTERM);
+      stop_and_signal(-1, SIGTERM);
       return {};
     }
-    if (order.kind == Note::Kind::signal_all) paused_ = order.value == SIGSTOP;
     if (order.kind == Note::Kind::signal) {
-      if (reap(); stragglers_) stragglers_->before_signal(order.value);
-      if (order.value == SIGTERM || order.value == SIGHUP) grace_ends_ = Clock::now() + grace_;
+      signal_command(order.value);
+      return {};
     }
-    // A signal is for the command's process group, as a terminal's is.
-    kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
+    paused_ = order.value == SIGSTOP;
+    if (order.value == SIGKILL) kill(-1, SIGSTOP);
+    kill(-1, order.value);
     return {};
+  }
+
+  // A signal is for the command's process group, as a terminal's is.
+  void signal_command(int signal) {
+    if (std::ranges::count(kRequestsToEnd, signal) == 0) {
+      kill(-command_, signal);
+      return;
+    }
+    if (reap(); leftovers_) leftovers_->note_request_to_end();
+    if (signal == SIGTERM || signal == SIGHUP) grace_ends_ = Clock::now() + grace_;
+    stop_and_signal(-command_, signal);
+    if (!paused_) kill(-command_, SIGCONT);
   }
 
   Result<void> kill_after(int64_t milliseconds) {
@@ -305,7 +322,7 @@ class Keeper {
                 "make /segments read-only");
   }
 
-  // True once the command has exited and, unless it died, the others are at rest. After a SIGTERM they must
+  // True once the command has exited and, unless it died, its leftovers are over. After a SIGTERM they must
   // all exit: a shell dies of it at once, while the program that it started is still saving its state.
   bool reap() {
     signalfd_siginfo ignored;
@@ -314,31 +331,25 @@ class Keeper {
     for (int status = 0; (pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
       if (pid == command_ && !status_) status_ = status;
       input_tracer_.note_exit(pid, status);
-      if (stragglers_) stragglers_->note_exit(pid, status);
+      if (leftovers_) leftovers_->note_exit(pid, status);
     }
     if (!status_ || pid < 0) return status_.has_value();
     input_tracer_.stop();
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return Clock::now() >= grace_ends_ || kill(-command_, 0) != 0;
-    if (!stragglers_) {
-      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_);
+    if (!leftovers_) {
+      leftovers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, input_inode_, grace_);
       std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
     }
-    return !paused_ && judge_stragglers();
-  }
-
-  bool judge_stragglers() {
-    const bool awaited_filter = stragglers_->awaits_filter();
-    const bool over = stragglers_->may_be_killed();
-    if (stragglers_->awaits_filter() != awaited_filter)
-      std::ignore = send_note(socket_, {Note::Kind::command_exited, awaited_filter ? 0 : 1});
-    return over;
+    if (leftovers_->are_overdue() && !std::exchange(is_overdue_, true))
+      std::ignore = send_note(socket_, {.kind = Note::Kind::leftovers_overdue});
+    return !paused_ && leftovers_->are_over();
   }
 
   Result<void> sweep_up() {
     // Orphans become this process's children. If there are none, the kill is skipped, since it makes Linux
     // visit every process of the machine.
-    if (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) kill(-1, SIGKILL);
+    if (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) stop_and_signal(-1, SIGKILL);
     while (waitpid(-1, nullptr, __WALL) > 0) continue;
     rusage usage{};
     getrusage(RUSAGE_CHILDREN, &usage);
@@ -348,11 +359,12 @@ class Keeper {
                 .value = *status_,
                 .cpu_us = microseconds(usage.ru_utime) + microseconds(usage.ru_stime),
                 .peak_memory = std::max(meter_ ? meter_->peak() : peak_memory_, largest_process)};
-    exited.cut_off = stragglers_ && stragglers_->cut_off();
-    exited.cut_filter = stragglers_ && stragglers_->stuck_filter();
-    const std::string text = exited.cut_filter ? *stragglers_->stuck_filter() : find_leftover();
-    text.copy(exited.text.data(), exited.text.size() - 1);
-    return send_note(socket_, exited);
+    find_temporary_file().copy(exited.text.data(), exited.text.size() - 1);
+    if (!leftovers_) return send_note(socket_, exited);
+    exited.is_cut_short = leftovers_->fail_the_task();
+    const Descriptor report(memfd_create("report", MFD_CLOEXEC));
+    dprintf(report.get(), "%s", leftovers_->report().c_str());
+    return send_note(socket_, exited, {report.get()});
   }
 
   const Template& shared_;
@@ -369,8 +381,9 @@ class Keeper {
   Clock::time_point grace_ends_;  // For those who were asked to end together with the command.
   bool paused_ = false;
   DescriptorPair outputs_;
-  JobStreams streams_{};
-  std::optional<Stragglers> stragglers_;
+  uint64_t input_inode_ = 0;
+  std::optional<Leftovers> leftovers_;
+  bool is_overdue_ = false;
   std::optional<MemoryMeter> meter_;
   InputWatch input_watch_;
   InputTracer input_tracer_;

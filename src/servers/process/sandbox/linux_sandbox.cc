@@ -8,10 +8,10 @@
 
 #include <cstring>
 
+#include "platform/linux/read_file.h"
 #include "protocol/process_objects.h"
 #include "servers/process/endings.h"
 #include "servers/process/sandbox/notes.h"
-#include "servers/process/sandbox/stragglers.h"
 #include "servers/process/sandbox/system.h"
 #include "wick/entry.h"
 #include "wick/threads.h"
@@ -341,13 +341,13 @@ class LinuxSandbox final : public Sandbox {
       }
       const Note& note = received->note;
       if (note.kind == Note::Kind::exited)
-        return conclude(cut_short.value_or(ending_for_status(note.value)), note);
+        return conclude(cut_short.value_or(ending_for_status(note.value)), *received);
       if (note.kind == Note::Kind::awaits_input) {
         awaited_input_ = loop_.now();
         continue;
       }
-      if (note.kind == Note::Kind::command_exited) {
-        command_exited_ = note.value == 0;
+      if (note.kind == Note::Kind::command_exited || note.kind == Note::Kind::leftovers_overdue) {
+        command_exited_ = note.kind == Note::Kind::command_exited;
         continue;
       }
       if (note.kind == Note::Kind::executing) {
@@ -371,27 +371,21 @@ class LinuxSandbox final : public Sandbox {
     }
   }
 
-  Ending conclude(Ending ending, const Note& exited) {
+  Ending conclude(Ending ending, const Received& last) {
+    const Note& exited = last.note;
     ending.set_cpu_us(exited.cpu_us);
     ending.set_peak_memory(exited.peak_memory);
     const bool succeeded = ending.cause() == Ending::EXITED && ending.status() == 0;
-    if (exited.cut_filter && ending.cause() == Ending::EXITED) {
-      if (succeeded) ending.set_cause(Ending::NOT_SAVED);
-      ending.set_reason(
-          fmt::format("it exited with status {}, but left {} behind as a filter that did not finish, "
-                      "so output may be missing; end what else feeds it and wait for it, or give it "
-                      "/dev/null as its input",
-                      ending.status(), quoted_name(exited.text.data())));
+    if (succeeded && exited.is_cut_short) {
+      ending.set_cause(Ending::NOT_SAVED);
     } else if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
       ending.set_reason(
           fmt::format("it saved nothing, and {} went with its private temporary folder; have it write into "
                       "the name space",
                       quoted_name(exited.text.data())));
     }
-    if (exited.cut_off && ending.reason().empty()) {
-      ending.set_reason(fmt::format("processes that it left behind were killed after working for {} s more",
-                                    Stragglers::kPatience.count()));
-    }
+    for (const Descriptor& report : last.descriptors)
+      add_to_reason(ending, read_file(AT_FDCWD, fmt::format("/proc/self/fd/{}", report.get())));
     emptied_ = true;
     context_.gpus.give_back(std::exchange(gpus_, {}));
     return ending;

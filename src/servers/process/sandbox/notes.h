@@ -26,7 +26,7 @@ struct Note {
     start,
     signal,
     signal_all,
-    terminate,    // SIGTERM for all, and the command's exit no longer ends the others.
+    terminate,    // Stops all and sends them SIGTERM, and the command's exit no longer ends the others.
     find_reader,  // With its /proc and its input's pipe. It answers `awaits_input` if that is so.
     kill_after,   // `value`: milliseconds. It then answers `out_of_time`.
     // To the node.
@@ -39,18 +39,19 @@ struct Note {
     executing,        // Sent before the `exec`, so without it the command has certainly not run.
     over_memory,
     out_of_time,
-    // Only if it has left other processes behind, and again whenever `value` changes: whether a filter is
-    // being waited for.
-    command_exited,
-    exited,  // Every process has gone. `value`: the command's wait status. `text`: from `find_leftover`.
+    command_exited,     // Only if it has left other processes behind.
+    leftovers_overdue,  // Those are still working after the grace period.
+    // Every process has gone. `value`: the command's wait status. `text`: from `find_temporary_file`. If
+    // there
+    // were leftovers, a file with their report comes with it.
+    exited,
   };
 
   Kind kind = Kind::failed;
   int32_t value = 0;
   uint32_t gid = 0;
-  uint32_t edition = 0;     // With `ready`, the edition of the root.
-  bool cut_off = false;     // With `exited`, whether those were killed while they were still working.
-  bool cut_filter = false;  // With `exited`, whether a filter was given up. `text` is then its name.
+  uint32_t edition = 0;       // With `ready`, the edition of the root.
+  bool is_cut_short = false;  // With `exited`, whether the leftovers fail the task.
   uint64_t cpu_us = 0;
   uint64_t peak_memory = 0;
   std::array<char, 256> text{};

@@ -1,6 +1,7 @@
-// Going through the processes or threads in a folder of /proc.
+// Going through the processes, threads or descriptors in a folder of /proc.
 #pragma once
 
+#include <cctype>
 #include <cstdlib>
 #include <filesystem>
 
@@ -11,7 +12,7 @@ template <typename Test>
 bool any_numbered_in(const std::filesystem::path& folder, Test test) {
   std::error_code error;
   for (std::filesystem::directory_iterator at(folder, error), end; at != end; at.increment(error)) {
-    if (std::atoi(at->path().filename().c_str()) > 0 && test(at->path())) return true;
+    if (std::isdigit(*at->path().filename().c_str()) != 0 && test(at->path())) return true;
   }
   return false;
 }

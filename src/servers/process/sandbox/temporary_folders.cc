@@ -22,7 +22,7 @@ Result<void> mount_temporary_folders() {
   return {};
 }
 
-std::string find_leftover() {
+std::string find_temporary_file() {
   namespace fs = std::filesystem;
   constexpr int kMostLookedAt = 1000;
   if (struct statvfs space{}; statvfs("/tmp", &space) != 0 || space.f_bfree == space.f_blocks) return {};

@@ -11,6 +11,6 @@ Result<void> mount_temporary_folders();
 
 // The path of a file with bytes in it that is still in /tmp or /var/tmp, or nothing. Hidden files do not
 // count: /tmp is also the job's home, where programs keep their caches.
-std::string find_leftover();
+std::string find_temporary_file();
 
 }  // namespace wick::process

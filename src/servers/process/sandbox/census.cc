@@ -1,0 +1,176 @@
+#include "servers/process/sandbox/census.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <iterator>
+#include <set>
+#include <sstream>
+#include <vector>
+
+#include "platform/linux/mount_table.h"
+#include "platform/linux/read_file.h"
+#include "servers/process/sandbox/proc_folders.h"
+#include "servers/process/sandbox/system.h"
+
+namespace wick::process {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr pid_t kKeeper = 1;
+
+// The calls in which a thread waits for a time, or for another process.
+constexpr std::array kWaits = {
+    SYS_nanosleep,   SYS_clock_nanosleep, SYS_pause,  SYS_rt_sigsuspend, SYS_rt_sigtimedwait,
+    SYS_wait4,       SYS_waitid,          SYS_futex,  SYS_futex_waitv,   SYS_restart_syscall,
+    SYS_poll,        SYS_ppoll,           SYS_select, SYS_pselect6,      SYS_epoll_wait,
+    SYS_epoll_pwait, SYS_epoll_pwait2,    SYS_accept, SYS_accept4,       SYS_recvfrom,
+    SYS_recvmsg,     SYS_recvmmsg,        SYS_msgrcv, SYS_semop,         SYS_semtimedop,
+    SYS_flock,       SYS_mq_timedreceive};
+// A thread that waits in a write is never at rest, since it has output that nobody has taken.
+constexpr std::array kReads = {SYS_read, SYS_readv, SYS_splice};
+
+struct OpenFile {
+  uint64_t mount = 0;
+  uint64_t inode = 0;
+  uint64_t flags = 0;
+
+  bool reads() const { return (flags & O_PATH) == 0 && (flags & O_ACCMODE) != O_WRONLY; }
+  bool writes() const { return (flags & O_PATH) == 0 && (flags & O_ACCMODE) != O_RDONLY; }
+};
+
+struct OpenFiles {
+  fs::path thread;
+  std::map<int, OpenFile> by_descriptor;
+};
+
+uint64_t number_in_base(const std::string& text, std::string_view label, int base) {
+  const size_t at = text.find(label);
+  return at == std::string::npos ? 0 : std::strtoull(text.c_str() + at + label.size(), nullptr, base);
+}
+
+// Unlike the folder `fd`, this can be read for an undumpable process, and never waits for the servers.
+OpenFiles read_open_files(const fs::path& thread) {
+  OpenFiles files{.thread = thread};
+  any_numbered_in(thread / "fdinfo", [&](const fs::path& fdinfo) {
+    const std::string text = read_file(AT_FDCWD, fdinfo);
+    if (!text.empty()) {
+      files.by_descriptor[std::atoi(fdinfo.filename().c_str())] = {
+          number_after(text, "\nmnt_id:"), number_after(text, "\nino:"), number_in_base(text, "flags:", 8)};
+    }
+    return false;
+  });
+  return files;
+}
+
+std::string path_of(const fs::path& thread, uint64_t descriptor) {
+  std::error_code error;
+  return fs::read_symlink(thread / "fd" / std::to_string(descriptor), error);
+}
+
+bool is_resting(const fs::path& thread, const std::string& status) {
+  if (status.contains("\nState:\tT")) return true;
+  std::istringstream call(read_file(AT_FDCWD, thread / "syscall"));
+  long number = -1;
+  uint64_t descriptor = 0;
+  // A process that has made itself undumpable shows no call.
+  if (call.view().empty()) return status.contains("\nState:\tS");
+  if (!(call >> number >> std::hex >> descriptor)) return false;
+  if (std::ranges::count(kWaits, number) > 0) return true;
+  // A named pipe looks like a file, except for where in Linux its user sleeps.
+  const std::string place = read_file(AT_FDCWD, thread / "wchan");
+  if (place.contains("pipe_read") || place.contains("fifo_") || place.contains("wait_for_partner"))
+    return true;
+  if (std::ranges::count(kReads, number) == 0) return false;
+  // This avoids `stat`, which on a file of the name space may wait for the servers.
+  const std::string file = path_of(thread, descriptor);
+  return !file.empty() && (!file.starts_with('/') || file.starts_with("/dev/"));
+}
+
+// Nothing for a zombie. Its first thread may have exited before the others.
+std::optional<SeenProcess> read_process(const fs::path& folder, OpenFiles& files) {
+  constexpr size_t kParentField = 1;  // These count from the one after the name.
+  constexpr size_t kFirstTimeField = 11;
+  constexpr size_t kTimeFields = 4;
+  const std::string text = read_file(AT_FDCWD, folder / "stat");
+  const size_t name_at = text.find('(') + 1;
+  const size_t name_end = text.rfind(')');
+  if (name_end == std::string::npos) return std::nullopt;
+  std::istringstream rest(text.substr(name_end + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
+  if (fields.size() < kFirstTimeField + kTimeFields) return std::nullopt;
+  SeenProcess process{.parent = std::atoi(fields[kParentField].c_str()),
+                      .name = text.substr(name_at, name_end - name_at)};
+  for (size_t field = 0; field < kTimeFields; ++field)
+    process.ticks += number_after(fields[kFirstTimeField + field], "");
+
+  bool lives = false;
+  any_numbered_in(folder / "task", [&](const fs::path& thread) {
+    const std::string status = read_file(AT_FDCWD, thread / "status");
+    if (status.empty() || status.contains("\nState:\tZ")) return false;
+    lives = true;
+    process.switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
+    process.is_doomed |= (number_in_base(status, "\nShdPnd:", 16) >> (SIGKILL - 1) & 1) != 0;
+    process.is_resting = process.is_resting && !process.is_doomed && is_resting(thread, status);
+    if (files.by_descriptor.empty()) files = read_open_files(thread);
+    return false;
+  });
+  return lives ? std::optional(process) : std::nullopt;
+}
+
+std::set<uint64_t> mounts_of_name_space() {
+  std::set<uint64_t> mounts;
+  for (const MountRecord& mount : read_mount_table()) {
+    if (mount.type == kWickMountType) mounts.insert(number_after(mount.id, ""));
+  }
+  return mounts;
+}
+
+// Only a named pipe needs the copy, which a machine may forbid.
+bool has_pipe_as_input(pid_t pid, const OpenFiles& files) {
+  const std::string path = path_of(files.thread, STDIN_FILENO);
+  if (path.starts_with("pipe:") || path.starts_with("socket:")) return true;
+  struct stat status{};
+  return fstat(copy_descriptor(pid, STDIN_FILENO).get(), &status) == 0 &&
+         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+}
+
+}  // namespace
+
+Census take_census(uint64_t jobs_input) {
+  Census census;
+  std::map<pid_t, OpenFiles> open_files;
+  any_numbered_in("/proc", [&](const fs::path& folder) {
+    const pid_t pid = std::atoi(folder.filename().c_str());
+    if (auto process = pid == kKeeper ? std::nullopt : read_process(folder, open_files[pid]))
+      census.emplace(pid, *std::move(process));
+    return false;
+  });
+
+  const std::set<uint64_t> name_space = mounts_of_name_space();
+  std::set<uint64_t> logs;
+  for (const auto& [pid, files] : open_files) {
+    const auto errors = files.by_descriptor.find(STDERR_FILENO);
+    if (errors != files.by_descriptor.end() && name_space.contains(errors->second.mount))
+      logs.insert(errors->second.inode);
+  }
+  for (auto& [pid, process] : census) {
+    const OpenFiles& files = open_files[pid];
+    for (const auto& [descriptor, file] : files.by_descriptor) {
+      if (!name_space.contains(file.mount)) {
+        process.reads_pipe |= descriptor == STDIN_FILENO && file.reads() && file.inode != jobs_input &&
+                              has_pipe_as_input(pid, files);
+      } else if (file.writes() && (file.flags & O_APPEND) == 0 && !logs.contains(file.inode)) {
+        process.written_file = path_of(files.thread, descriptor);
+      }
+    }
+  }
+  return census;
+}
+
+}  // namespace wick::process

@@ -1,0 +1,253 @@
+"""A command's leftover is waited for if it reads a pipe or writes a file, and is named if it is killed."""
+
+import re
+import subprocess
+import unittest
+
+from mounts import MountTest
+
+LATE = "read line; sleep 1; echo $line"
+OUTLIVE = "while kill -0 $$ 2> /dev/null; do sleep .01; done"
+HELPER = 'import subprocess; subprocess.Popen(["tail", "-f", "/dev/null"])'
+MONITOR = "while :; do cat /proc/loadavg > /dev/null; sleep 1; done"
+KILLED = rb"wick: it exited with status 0\. killed what the command left behind: (.*)\n"
+
+# With arguments it gives them a pipe. Without, it reads one, and waits for a child.
+STATIC = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char line[99];
+  int ends[2];
+  if (count == 1) return !fgets(line, sizeof line, stdin) || system("sleep 1") || fputs(line, stdout) < 0;
+  if (pipe(ends) == 0 && fork() == 0) dup2(ends[0], 0), close(ends[1]), execvp(words[1], words + 1);
+  return write(ends[1], "whole\n", 6) != 6;
+}
+"""
+
+# It reads through stdio. The letters of its argument make it first leave the rest to a child, and open its
+# input by name.
+STDIO = r"""
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char line[99];
+  if (strchr(words[1], 'f') && fork() != 0) return 0;
+  if (!fgets(line, sizeof line, strchr(words[1], 'n') ? fopen("/dev/stdin", "r") : stdin)) return 1;
+  usleep(500000);
+  return fputs(line, stdout) < 0;
+}
+"""
+
+
+class LeftoversTest(MountTest):
+    shape = {"processors": 1, "workstations": 2}
+
+    def expect(self, output, *scripts):
+        """Each prints that, and nothing is killed."""
+        for script in scripts:
+            with self.subTest(script):
+                done = self.job(script)
+                self.assertEqual((done.stdout, done.stderr), (output, b""))
+
+    def killed_by(self, script, *flags, output=b""):
+        """The list in the report of a job that succeeds."""
+        done = self.job(script, *flags)
+        self.assertEqual(done.stdout, output)
+        report = re.fullmatch(KILLED, done.stderr)
+        self.assertTrue(report, done.stderr)
+        return report[1].decode()
+
+
+class Awaited(LeftoversTest):
+    def test_a_filter_finishes_what_the_command_wrote_to_it(self):
+        # Sorting can start only once the command has exited.
+        done = self.job("exec > >(sort -n | tee log); seq 300000 -1 1", "--output", "log")
+        expected = b"".join(b"%d\n" % number for number in range(1, 300001))
+        self.assertTrue(done.stdout == expected)
+        self.assertTrue((self.b / "log").read_bytes() == expected)
+
+    def test_signals_sessions_and_names_do_not_matter(self):
+        self.expect(b"whole\n", f"trap '' INT QUIT; exec > >({LATE}); echo whole",
+                    f"exec > >(exec setsid sh -c '{LATE}'); echo whole",
+                    f"cp /bin/sh /dev/shm/sleep; exec > >(exec /dev/shm/sleep -c '{LATE}'); echo whole",
+                    f"echo whole | ({LATE}) & :",
+                    "setsid -w bash -c 'exec > >(read line; sleep 5; echo $line); echo whole' & wait")
+
+    def test_nor_does_the_kind_of_filter(self):
+        undumpable = ("python3 -c 'import ctypes, sys, time; ctypes.CDLL(None).prctl(4, 0); "
+                      "text = sys.stdin.read(); time.sleep(1); print(text, end=\"\")'")
+        starts = ("exec > >(sleep 5; cat)", "exec > >(cat | (sleep 1; cat))", f"exec > >(exec {undumpable})",
+                  "mkfifo /tmp/f; (sleep 1; cat) < /tmp/f & exec > /tmp/f",
+                  "exec > >(all=$(cat); while read x; do sleep 1; echo $x; done <<< $all)",
+                  "exec > >(xargs sh -c 'sleep 1; echo $0')")
+        self.expect(b"whole\n", *(f"{start}; echo whole" for start in starts))
+
+    def test_nor_does_the_way_in_which_it_got_the_pipe(self):
+        subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(),
+                       check=True)
+        (self.a / "spawn.py").write_text(f"""if True:
+            import os, socket, sys
+            ends = os.pipe() if sys.argv[1] == "pipe" else [each.detach() for each in socket.socketpair()]
+            os.posix_spawnp("sh", ["sh", "-c", "{LATE}"], os.environ, setsid=True,
+                            file_actions=[(os.POSIX_SPAWN_DUP2, ends[0], 0)])
+            os.write(ends[1], b"whole\\n")""")
+        self.expect(b"whole\n", "python3 spawn.py pipe", "python3 spawn.py socket",
+                    f"./static sh -c '{LATE}' & wait", "./static ./static & wait")
+
+    def test_a_launcher_may_leave_its_pipe_to_a_child(self):
+        launcher = "python3 -c 'import subprocess, sys; subprocess.Popen(sys.argv[1:])'"
+        self.expect(b"whole\n", "echo whole | perl -e 'fork and exit; $line = <STDIN>; sleep 1; print $line'",
+                    f"echo whole | {launcher} sh -c '{LATE}'", f"echo whole | setsid -f sh -c '{LATE}'",
+                    f"echo whole | {launcher} sh -c 'all=$(cat); sleep 1; echo $all'")
+
+    def test_however_that_child_reads(self):
+        for name, options in (("stdio", []), ("unseen", ["-static"])):
+            subprocess.run(["gcc", *options, "-o", self.a / name, "-xc", "-"], input=STDIO.encode(),
+                           check=True)
+        children = ("./stdio f", "./unseen f", "setsid -f ./stdio -", "setsid -f ./stdio n",
+                    "setsid -f ./unseen -", "setsid -f sh -c './stdio -; :'",
+                    "setsid -f sh -c 'all=$(sort); sleep .5; echo $all'",
+                    """{ (sort > /dev/shm/all; exec sh -c 'sleep .5; cat /dev/shm/all') <&0 & }""")
+        self.expect(b"whole\n", *(f"echo whole | {child}" for child in children))
+
+    def test_one_that_has_no_file_open_yet_is_waited_for(self):
+        self.job("exec > /dev/null 2>&1; seq 3 > >(while read x; do sleep .5; echo $x >> loop; done)")
+        self.job("exec > /dev/null 2>&1; echo 1 > >(exec sh -c 'read x; sleep 2; echo $x >> program')")
+        self.job("exec > >(exec &> /dev/null; sleep 1; cat > late); echo whole")
+        self.assertEqual([(self.b / name).read_text() for name in ("loop", "program", "late")],
+                         ["1\n2\n3\n", "1\n", "whole\n"])
+
+    def test_so_is_one_that_is_writing_a_file(self):
+        self.expect(b"", "exec 3> out; { echo half; sleep 1; echo rest; } >&3 &")
+        self.assertEqual((self.b / "out").read_text(), "half\nrest\n")
+
+    def test_one_that_works_may_outlast_the_grace_period(self):
+        spin = "end=$((${EPOCHREALTIME/./} + 300000)); while ((${EPOCHREALTIME/./} < end)); do :; done"
+        work = "while ((SECONDS < 6)); do :; done"
+        for steps in f"{work}; cat", f"{work}; cat; exec <&- >&- 2>&-; {spin}", \
+                "for n in {1..20}; do sleep .25; done; cat":
+            done = self.job(f"exec > >({steps}); echo whole", "--grace=2s")
+            self.assertEqual((done.stdout, done.stderr), (b"whole\n", b""))
+
+    def test_but_not_the_time_limit_too(self):
+        (self.a / "out").write_text("old")
+        done = self.job("exec > >(while :; do :; done); echo new > out", "--output=out", "--grace=1s",
+                        "--time-limit=3s", status=137)
+        self.assertIn(b"time limit", done.stderr)
+        self.assertEqual((self.b / "out").read_text(), "old")
+
+    def test_a_monitor_that_keeps_its_input_open_is_killed_first(self):
+        for monitor in f"({MONITOR}) &", "(sleep 600; :) & trap \"kill $!\" EXIT; sleep .5;":
+            script = f"exec > >(sort | tee log) 2> >(sort >&2); {monitor} echo whole"
+            self.assertIn('"sleep"', self.killed_by(script, "--grace=10m", output=b"whole\n"))
+            self.assertEqual((self.b / "log").read_text(), "whole\n")
+
+    def test_so_it_is_while_the_filter_works(self):
+        script = f"exec > >(while ((SECONDS < 6)); do :; done; cat); ({MONITOR}) & echo whole"
+        self.assertIn('"bash"', self.killed_by(script, "--grace=1s", output=b"whole\n"))
+
+    def test_one_that_is_told_to_end_fails_the_task(self):
+        for manner in ":", "trap exit TERM":
+            script = f"exec > >({manner}; {OUTLIVE}; echo part; while :; do sleep .1 || :; done)"
+            with self.cluster.start("run", "--grace=1m", "--", "bash", "-c", script, stdin=subprocess.DEVNULL,
+                                    stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as run:
+                self.assertTrue(run.stdout.readline())
+                run.terminate()
+                self.assertNotEqual(run.wait(), 0)
+
+    def test_so_does_one_that_crashes(self):
+        for death in "SEGV", "KILL":
+            done = self.job(f"exec > >({OUTLIVE}; sleep 3; kill -{death} $BASHPID)", status=125)
+            self.assertIn(b'"bash" died of signal', done.stderr)
+
+    def test_but_not_one_that_the_command_kills(self):
+        for _ in range(10):
+            self.expect(b"", "exec 3> >(exec sleep 600); kill -KILL $!")
+
+
+class Killed(LeftoversTest):
+    def test_a_step_that_was_not_waited_for_is_named(self):
+        self.assertEqual(self.killed_by("(sleep 600; echo pixels > frame) & sleep 600 &"),
+                         '"bash", "sleep" (2 times)')
+
+    def test_every_one_is_named(self):
+        script = "cd /dev/shm; for n in {1..100}; do ln -s /bin/sleep sleeper-$n; ./sleeper-$n 600 & done"
+        self.assertEqual(sorted(self.killed_by(script).split(", ")),
+                         sorted(f'"sleeper-{number}"' for number in range(1, 101)))
+
+    def test_a_frame_that_succeeds_has_its_report_in_the_listing(self):
+        job = self.cluster.text("submit", "--frames=1-2", "--", "sh", "-c", "test {frame} = 2 || sleep 600 &")
+        self.cluster.run("wait", job)
+        self.assertEqual(self.cluster.text("jobs", job).count('"sleep"'), 1)
+
+    def test_idle_ones_do_not_keep_the_job_going(self):
+        for other in ("sleep 1000", "sleep 1000 | cat", "while :; do sleep 1; done",
+                      "mkfifo /tmp/f; cat /tmp/f", "x=$(sleep 1000)", "while :; do echo | sleep 1; done",
+                      "exec sleep 1000 <&-", "exec sleep 1000 >> log", "exec sleep 1000 > log 2>&1",
+                      "exec sleep 1000 > /dev/shm/scratch",
+                      "exec perl -e 'select undef, undef, undef, .02 while 1'"):
+            with self.subTest(other):
+                self.killed_by(f"({other}) & echo done", "--grace=10m", output=b"done\n")
+
+    def test_nor_does_the_jobs_own_input_count_as_a_pipe(self):
+        self.assertEqual(self.killed_by("sleep 1000 <&0 &", "--grace=10m"), '"sleep"')
+        self.killed_by("echo word | (read word; exec sleep 999 < /dev/null) & sleep 1", "--grace=10m")
+
+    def test_one_that_only_holds_a_pipe_is_killed_after_the_grace_period(self):
+        # Each has started, with input still to come, by the time that the loop reads on.
+        loop = "seq 2 | while read n; do %s <&0 & until grep -qs %s /proc/$!/wchan; do sleep .02; done; done"
+        for script in ("echo word | perl -e '<STDIN>; select undef, undef, undef, undef' &> /dev/null &",
+                       ": | sleep 600 &> /dev/null &", loop % ("sleep 600", "sleep"),
+                       loop % ("sh -c 'sleep 600; :'", "do_wait"),
+                       "echo word | { sort > /dev/null; perl -e 'fork or sleep 600'; :; }",
+                       f"python3 - <<EOF\n{HELPER}\nEOF", f"echo '{HELPER}' | python3; :",
+                       ": | setsid -f tail -f /dev/null", "python3 - <<< 'import time; time.sleep(600)' & :",
+                       "seq 2 | while read f; do (sleep 600; :) & sleep .5; kill $!; done",
+                       "while read -u3 x; do tail -f /dev/null & break; done 3< <(seq 5)",
+                       "exec > >(sleep 1000; cat); echo lost"):
+            with self.subTest(script):
+                self.killed_by(script, "--grace=1s")
+
+    def test_that_wait_does_not_fail_the_time_limit(self):
+        self.killed_by(": | setsid -f sleep 600", "--grace=8s", "--time-limit=5s")
+
+    def test_one_that_has_closed_its_pipe_is_named(self):
+        closes = "import os, sys, time; text = sys.stdin.read(); os.close(0); time.sleep(600); print(text)"
+        for name, step in (("python3", f"exec python3 -c '{closes}'"),
+                           ("sleep", "read line; exec <&-; sleep 600; echo $line")):
+            self.assertIn(name, self.killed_by(f"exec > >({step}); echo lost", "--grace=10m"))
+
+    def test_one_that_is_working_fails_the_task(self):
+        (self.a / "out").write_text("old")
+        for work in "while :; do :; done", "yes | (sleep 600; :)":
+            done = self.job(f"{work} & echo new > out", "--grace=1s", "--output=out", status=125)
+            self.assertRegex(done.stderr, rb'output may be missing.*"(bash|yes)" was still working; killed')
+            self.assertEqual((self.b / "out").read_text(), "old")
+
+    def test_the_stage_after_it_is_not_left_to_finish_half_a_file(self):
+        (self.a / "out").write_text("old")
+        script = "{ echo half; while :; do :; done; } | (exec cat > out) & until grep -q half out; do :; done"
+        self.job(script, "--grace=1s", "--output=out", status=125)
+        self.assertEqual((self.b / "out").read_text(), "old")
+
+    def test_one_that_is_writing_a_file_fails_it_too(self):
+        (self.a / "out").write_text("old")
+        done = self.job("{ echo half; sleep 600; echo rest; } > out &", "--grace=1s", status=125)
+        self.assertRegex(done.stderr, rb'"bash" was writing "[^"]*/out"')
+        self.assertEqual((self.b / "out").read_text(), "old")
+
+    def test_an_idle_first_stage_is_named_and_the_last_finishes(self):
+        script = "{ echo half; sleep 1000; } | cat > out & until [ -s out ]; do sleep .05; done"
+        self.assertEqual(self.killed_by(script), '"bash", "sleep"')
+        self.assertEqual((self.b / "out").read_text(), "half\n")
+
+    def test_the_commands_own_failure_keeps_its_status(self):
+        done = self.job("while :; do :; done & exit 3", "--grace=0s", status=3)
+        self.assertRegex(done.stderr, rb'status 3.*"bash" was still working')
+
+
+if __name__ == "__main__":
+    unittest.main()
