@@ -29,3 +29,29 @@ afterwards. Binding `find`'s process group, where its pipe is hidden, would do t
 
 **What remains.** A list of names that reaches `rm` in any other way, as in `rm $(find LINK -type f)`, is the same as names that were typed. A hand-written remover that is given
 the link itself, and would follow a symlink too, takes the top folder's files until it descends. Renames are not refused.
+
+## Release 0.5.0: a symlink after all
+
+**The problem.** The guard guessed wrongly both ways. `rm $(find shot -type f)` emptied a linked library. And a file browser or Samba, which lists each folder on the way, looked like a remover, so nobody could delete
+in a shared show. That took 317 lines and four kinds of look in `/proc`, and six tests were expected to fail.
+
+| Design | Verdict |
+| --- | --- |
+| More cases in the guard | A browser and a remover make the same calls |
+| A symlink to the directory's home | The artist has no path to it, which is the point of a share |
+| A symlink into one hidden folder at the root | `..` would leave the link's folder, and the mount would have to remember every link for good |
+| **A symlink to a hidden name beside it** (chosen) | It keeps no state, and `..` is as before. Twenty removers leave the same names as on a local disk, in a mount and in a job |
+
+The cost is the one for which this lost before: `tar` and `cp -a` do not enter a link. Users know that rule from every other symlink, and nothing is destroyed by it.
+
+- **Long names.** A digest in the hidden name would have needed a search of the folder to undo it. But Linux leaves the limit of 255 bytes to each file system, and FUSE passes 1,024. So the hidden name is simply longer.
+- **The shared index.** A first trial left links to the mount. Then every `stat` of an artist's job would cross FUSE, since her show is a link. Two records, one for each name, would have had to be forgotten together.
+  One record serves both, and the reader checks that no stored name has the hidden one.
+- **Jobs** get their folder with each link under its own name. The processor still resolves hidden names, since outputs, arguments and stored symlinks have them.
+- **A rename between a link and a file** is refused by the servers, which take the link for a directory. `ln -sfn` over a link is common enough, so the mount removes the link first. The other way would remove a file first, and stays refused.
+
+**Full paths.** `wick mkdir -p $PWD/x` built a stray tree, named after the mount's folder. Where the name space has that folder too, letting the mount win would turn `wick rm /show/x` on a mount at `/show` into a removal of `/x`,
+and letting the name space win would keep the bug for everybody who has met it. So that case is refused. Outside a mount nothing changes, and a target whose first name is not on the local disk costs one `statx`.
+
+**Listings.** A workstation fetched the page after the last name only when the program asked for it, and so met the names that the program had just made. It now reads 4,096 names ahead. Leaving out this mount's own new names would
+end such a loop in a folder of any size, but needs a set for each open directory, and ext4 promises no more than this.

@@ -71,7 +71,7 @@ class Files {
 
   // The names of the servers that hold its bytes now.
   Result<std::vector<std::string>> servers(const Capability& capability);
-  // The cluster's room for files, with two copies of each counted as one.
+  // The cluster's room for files, with all the copies of each counted as one.
   struct Space {
     uint64_t total = 0;
     uint64_t free = 0;

@@ -23,7 +23,6 @@
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
-#include "mount/fuse/link_walks.h"
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/retries.h"
@@ -66,7 +65,6 @@ struct Tree {
   IndexFeeder index;
   Inputs inputs;
   Waits waits;
-  LinkWalks walks{*this, loop};
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};

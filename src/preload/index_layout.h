@@ -76,7 +76,10 @@ class ChangedNames {
 };
 
 // A name is `unknown` if it has changed, or if only the mount can describe it.
-enum class Kind : uint8_t { unknown, absent, file, directory, symlink };
+// A link is a directory that the mount shows as a symlink: see protocol/hidden_names.h.
+enum class Kind : uint8_t { unknown, absent, file, directory, symlink, link };
+
+constexpr bool is_directory(Kind kind) { return kind == Kind::directory || kind == Kind::link; }
 
 // One name of a directory. The name's bytes follow it, and then a symlink's text.
 struct NameRecord {

@@ -9,8 +9,10 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "preload/index_layout.h"
+#include "protocol/hidden_names.h"
 
 namespace wick::preload {
 
@@ -97,10 +99,11 @@ class IndexReader {
       const std::string_view name = first_name(path);
       path.remove_prefix(name.size());
       const NameRecord parent = found_;
-      const Kind kind = step(name);
+      const bool is_kept = last == LastLink::keep && path.empty() && rest_count == 0;
+      const Kind kind = step(name, is_kept);
       if (kind == Kind::unknown || kind == Kind::absent) return kind;
       if (kind == Kind::file && changed_.may_have(number_mark_of(found_.inode))) return Kind::unknown;
-      if (kind != Kind::symlink || (last == LastLink::keep && path.empty() && rest_count == 0)) continue;
+      if (kind != Kind::symlink || is_kept) continue;
 
       if (links++ == kMostLinks) return Kind::unknown;
       if (!path.empty()) rests[rest_count++] = path;
@@ -143,7 +146,11 @@ class IndexReader {
     leases_end_ = std::min(leases_end_, header_.lease_ends[group % kMostGroups].load());
   }
 
-  void arrive_at(Offset name) { found_ = heap_.read<NameRecord>(found_at_ = name); }
+  // Gives the stored kind, since whoever has got past a link's name finds a plain directory.
+  Kind arrive_at(Offset name) {
+    found_ = heap_.read<NameRecord>(found_at_ = name);
+    return std::exchange(found_.kind, is_directory(found_.kind) ? Kind::directory : found_.kind);
+  }
 
   bool start_at(const Origin& origin) {
     DirectoryRecord directory{};
@@ -162,7 +169,7 @@ class IndexReader {
   }
 
   // Moves from the directory that has been found to one of its names.
-  Kind step(std::string_view name) {
+  Kind step(std::string_view name, bool keeps_symlink) {
     if (found_.directory == 0 || (found_.mode & S_IXUSR) == 0 || name.size() > NAME_MAX) return Kind::unknown;
     const auto directory = heap_.read<DirectoryRecord>(found_.directory);
     if (name == ".") return Kind::directory;
@@ -173,17 +180,36 @@ class IndexReader {
       arrive_at(heap_.read<DirectoryRecord>(directory.parent).entry);
       return Kind::directory;
     }
+    rely_on(directory.group);
+    ++depth_;
+    const Kind kind = look(directory, name);
+    // The mount describes a link's symlink itself.
+    if (kind == Kind::link) return keeps_symlink ? Kind::unknown : enter_link(directory, name);
+    if (const std::string_view link = link_name_in(name); kind == Kind::absent && !link.empty())
+      return enter_link(directory, link);
+    trail_.push(name);
+    return kind;
+  }
+
+  Kind look(const DirectoryRecord& directory, std::string_view name) {
     const uint32_t hash = hash_of(name);
     if (changed_.may_have(mark_of(directory.object, hash))) return Kind::unknown;
-    rely_on(directory.group);
-    trail_.push(name);
-    ++depth_;
-    arrive_at(heap_.find_name(directory.names, name, hash));
-    const Kind kind = found_at_ == 0 && directory.complete != 0 ? Kind::absent : found_.kind;
-    if (kind == Kind::directory) return kind;
+    const Kind stored = arrive_at(heap_.find_name(directory.names, name, hash));
+    const Kind kind = found_at_ == 0 && directory.complete != 0 ? Kind::absent : stored;
+    if (is_directory(kind)) return kind;
     return changed_.may_have(kind == Kind::absent ? absence_mark_of(hash) : file_mark_of(hash))
                ? Kind::unknown
                : kind;
+  }
+
+  // Goes by the hidden name, unless a stored one may have taken that.
+  Kind enter_link(const DirectoryRecord& directory, std::string_view name) {
+    std::array<char, kHiddenPrefix.size() + NAME_MAX> room;
+    const std::string_view hidden(
+        room.data(), std::ranges::copy(name, std::ranges::copy(kHiddenPrefix, room.data()).out).out);
+    if (hidden.size() <= NAME_MAX && look(directory, hidden) != Kind::absent) return Kind::unknown;
+    trail_.push(hidden);
+    return look(directory, name) == Kind::link ? Kind::directory : Kind::unknown;
   }
 
   const Header& header_;

@@ -113,7 +113,7 @@ class HardLinks(MountTest):
         self.cluster.run("restore", "-r", f"{self.name}/lib")
         self.assert_one_file("lib/f", "lib/g", "lib/d/h")
         self.cluster.run("ln", f"{self.name}/lib", f"{self.name}/link")
-        shell("! rm -r link", self.a)
+        shell("rm -r link", self.a)
         self.assert_one_file("lib/f", "lib/g", "lib/d/h")
 
     def test_a_mount_does_not_count_a_name_that_its_draft_has_replaced(self):

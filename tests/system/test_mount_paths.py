@@ -25,14 +25,14 @@ class PathsTest(MountTest):
 
     def test_removing_a_tree_leaves_the_directories_that_it_links_to(self):
         before = self.link_assets()
-        for remove in (lambda: shell("! rm -rf shot", self.a), lambda: shell("! find shot -delete", self.a),
+        for remove in (lambda: shell("rm -rf shot", self.a), lambda: shell("find shot -delete", self.a),
                        lambda: shutil.rmtree(self.a / "shot", ignore_errors=True),
-                       lambda: self.job("! rm -r shot")):
+                       lambda: self.job("rm -r shot")):
             remove()
             self.assertEqual(shell("find assets", self.b), before)
-            if not (self.a / "shot/assets").exists():
-                self.link_assets()
-        shell("rm shot/assets/a; rm -r shot/assets/1; rmdir shot/assets shot", self.a)
+            self.assertFalse((self.b / "shot").exists())
+            self.link_assets()
+        shell("rm shot/assets/a; rm -r shot/assets/1; rm shot/assets; rmdir shot", self.a)
         self.assertEqual(os.listdir(self.b / "assets"), ["z"])
 
     def test_also_if_those_have_links_of_their_own(self):
@@ -41,7 +41,7 @@ class PathsTest(MountTest):
         for name in ("m", "1/m"):
             self.cluster.run("ln", f"{self.name}/deep", f"{self.name}/assets/{name}")
         before = shell("find assets", self.b)
-        shell("! rm -rf shot", self.a)
+        shell("rm -rf shot", self.a)
         self.assertEqual(shell("find assets", self.b), before)
 
     def test_a_walk_that_starts_inside_a_link_may_remove(self):
@@ -51,12 +51,16 @@ class PathsTest(MountTest):
 
     def test_rm_leaves_the_directory_behind_a_link_that_it_is_given(self):
         before = self.link_assets()
-        for command in ("! rm -rf shot/assets", "! rm -rf shot/*", "cd shot; ! rm -r assets/"):
+        for command in ("rm -rf shot/assets", "rm -rf shot/*", "cd shot; rm -r assets"):
+            for run in (lambda script: shell(script, self.a), self.job):
+                run(command)
+                self.assertEqual((shell("find assets", self.b), os.listdir(self.b / "shot")), (before, []))
+                self.link_assets()
+        # As with any symlink, a slash means the directory.
+        for command in ("rm -r shot/assets/*", "cd shot; ! rm -r assets/"):
+            self.link_assets()
             shell(command, self.a)
-            self.job(command)
-            self.assertEqual(shell("find assets", self.b), before)
-        shell("rm -r shot/assets/*", self.a)
-        self.assertEqual(os.listdir(self.b / "assets"), [])
+            self.assertEqual(os.listdir(self.b / "assets"), [])
 
     def test_so_do_other_programs(self):
         before = self.link_assets()
@@ -72,7 +76,7 @@ class PathsTest(MountTest):
         shell("mkdir lib; echo a > lib/log; echo kept > lib/other", self.a)
         self.cluster.run("ln", f"{self.name}/lib", f"{self.name}/link")
         shell("""exec 3> link/new 4>> link/log; echo x >&3; echo y >&4
-                 rm -r link 3>&- 4>&- && exit 1
+                 rm -r link 3>&- 4>&-
                  echo x >&3; echo y >&4""", self.a)
         self.assertEqual(shell("cat new log other", self.b / "lib").split(), [*"xxayy", "kept"])
 

@@ -4,6 +4,7 @@ import errno
 import mmap
 import os
 import random
+import shutil
 import stat
 import subprocess
 import time
@@ -187,15 +188,20 @@ class NamesTest(MountTest):
 
     def test_a_rename_spares_a_link_to_a_directory_with_names(self) -> None:
         shell("mkdir team shot; echo x > team/f", self.a)
-        self.cluster.run("ln", f"{self.name}/team", f"{self.name}/shared")
-        with failing_with(self, errno.ENOTEMPTY):
-            (self.a / "shot").rename(self.a / "shared")
-        self.assertEqual(shell("cat shared/f; ls", self.b), "x\nshared\nshot\nteam\n")
+        for rights, refusal in ("rw", errno.ENOTDIR), ("r", errno.ENOTEMPTY):
+            link = self.cluster.text("cap", "restrict", f"{self.name}/team", rights).strip()
+            self.cluster.run("ln", link, f"{self.name}/shared")
+            with failing_with(self, refusal):
+                (self.a / "shot").rename(self.a / "shared")
+            self.assertEqual(shell("cat shared/f; ls", self.b), "x\nshared\nshot\nteam\n")
 
     def test_a_link_gives_way_to_another_link_or_if_its_directory_is_empty_or_gone(self) -> None:
         shell("mkdir old new empty gone one two; touch old/o new/n one/1 two/2", self.a)
         for name in ("old", "new", "empty", "gone"):
-            self.cluster.run("ln", f"{self.name}/{name}", f"{self.name}/to-{name}")
+            # Only a link that shows as a directory can give way to one.
+            rights = "rw" if name in ("old", "new") else "r"
+            link = self.cluster.text("cap", "restrict", f"{self.name}/{name}", rights).strip()
+            self.cluster.run("ln", link, f"{self.name}/to-{name}")
         shell("rmdir gone; mv -T to-new to-old; mv -T one to-empty; mv -T two to-gone", self.a)
         self.assertEqual(shell("echo */*", self.b), "new/n old/o to-empty/1 to-gone/2 to-old/n\n")
 
@@ -275,6 +281,8 @@ class NamesTest(MountTest):
         space = os.statvfs(self.a)
         self.assertTrue(0 < space.f_bavail <= space.f_blocks)
         self.assertEqual(space.f_namemax, 255)
+        # The three servers share one disk here, and each has a copy of every file.
+        self.assertLessEqual(space.f_blocks * space.f_frsize, shutil.disk_usage(self.cluster.dir).total)
 
     def test_a_sealed_copy_is_read_only_and_not_the_same_file(self) -> None:
         shell("mkdir d; echo x > d/f", self.a)

@@ -39,6 +39,29 @@ class Targets(MountTest):
         self.typed(here, WICK, "cap", "revoke", ".", status=1)
         self.assertEqual(self.typed(self.cluster.scratch, WICK, "cat", "gone"), "restorable")
 
+    def test_a_full_path_in_the_mount_means_what_it_does_to_other_programs(self):
+        top = self.mounts[0].path
+        (self.cluster.scratch / "way").symlink_to(self.a)
+        for number, here in enumerate((self.a, self.cluster.scratch / "way")):
+            script = f"""cd {here}; "$0" mkdir -p "$PWD/{number}/new"; echo x | "$0" put - "$PWD/{number}/f"
+                         "$0" mv "$PWD/{number}/f" "$PWD/{number}/new/../g"
+                         {sys.executable} -c 'import sys, wick; wick.connect().save(sys.argv[1], b"y")' \\
+                             "$PWD/{number}/new/h" """
+            self.typed(self.a, "bash", "-ec", script, WICK)
+            self.assertEqual(shell(f"cd {number}; find . | sort", self.b).split(),
+                             [".", "./g", "./new", "./new/h"])
+        self.assertNotIn(top.parts[1], os.listdir(top))
+        self.assertEqual(self.typed(self.a, WICK, "ls", top).split(), sorted(os.listdir(top)))
+
+    def test_it_is_refused_if_the_name_space_has_the_mounts_folder_too(self):
+        top = self.mounts[0].path
+        self.cluster.run("mkdir", "-p", f"{self.a}/stored")
+        self.addCleanup(self.cluster.run, "rm", "-r", f"/{top.parts[1]}")
+        (self.a / "mounted").mkdir()
+        self.assertIn(f"/.{self.name} for", self.typed(self.a, WICK, "rm", "-r", self.a, status=1))
+        self.assertEqual(self.typed(self.a, WICK, "ls", f"/.{self.a}"), "stored")
+        self.assertEqual(self.typed(self.a, WICK, "ls", f"/.{self.name}"), "mounted")
+
     def test_dots_lead_to_a_folder_but_are_no_name_to_change(self):
         shell("mkdir -p shot/empty take deep/er; touch f deep/v shot/v; ln -s ../deep/er shot/l", self.a)
         before = shell("find . | sort", self.b)
@@ -91,3 +114,19 @@ class Targets(MountTest):
             self.assertIn("symlink", self.cluster.error("submit", option, f"{self.name}/latest/..", "true"))
         self.assertEqual(shell("find . | sort", self.b), before)
         self.assertEqual(self.cluster.text("cat", f"{self.name}/shot/v3/.././../shot/notes"), "shot")
+
+
+class Jobs(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+    typed = Targets.typed
+
+    def test_a_full_path_in_the_mount_is_a_folder_to_start_in_and_a_root(self):
+        shell("mkdir -p shot/take other; echo here > shot/take/f", self.a)
+        take, shot = self.a / "shot/take", self.a / "shot"
+        for flags in (["--cwd", take], ["--root", shot, "--cwd", take], ["--root", shot, "--cwd", "/take"]):
+            self.assertEqual(self.typed(self.a, WICK, "run", *flags, "--", "cat", "f"), "here")
+        said = self.typed(self.a, WICK, "run", "--root", self.a / "other", "--cwd", take, "--", "true",
+                          status=125)
+        self.assertIn("outside the job's root", said)
+        program = f"import wick; print(wick.connect().submit(['cat', 'f'], cwd='{take}').wait().stdout)"
+        self.assertIn("here", self.typed(self.a, sys.executable, "-c", program))

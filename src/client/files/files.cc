@@ -107,11 +107,13 @@ Result<Files::Space> Files::space() {
   const Instant deadline = std::min(client_.deadline(), loop.now() + kSpaceTime);
   Space sum;
   uint64_t most_free = 0;
+  uint64_t answers = 0;
   Error failure{Code::unavailable, "no server holds files"};
   WICK_TRY(parallel_for(loop, servers.size(), servers.size(), [&](size_t index) -> Result<void> {
     const auto space = proto::StorageStub(client_.session.kernel())
                            .space(client_.login.file_pass, {}, {deadline, servers[index].port});
     if (space) {
+      ++answers;
       sum.total += space->total();
       sum.free += space->free();
       most_free = std::max(most_free, space->free());
@@ -121,8 +123,10 @@ Result<Files::Space> Files::space() {
     return {};
   }));
   if (sum.total == 0) return fail(failure);
+  // A file gets a third copy soon after it is saved, if there is a third server.
+  const uint64_t copies = std::clamp<uint64_t>(answers, files::kCopies, files::kCopies + 1);
   // Every file needs two servers, so room on the emptiest one counts only as far as the others can match it.
-  return Space{sum.total / files::kCopies, std::min(sum.free / files::kCopies, sum.free - most_free)};
+  return Space{sum.total / copies, std::min(sum.free / copies, sum.free - most_free)};
 }
 
 }  // namespace wick

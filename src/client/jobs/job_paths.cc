@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "client/names/shown_links.h"
 #include "platform/linux/mount_table.h"
 
 namespace wick {
@@ -58,8 +59,15 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
   const auto is_link = [](const FollowedPath& found) {
     return found.entry && found.entry->kind == EntryKind::symlink;
   };
+  // The name, or that of the link whose hidden name it is.
+  const auto own_name = [&](const fs::path& folder, const std::string& name) -> Result<std::string> {
+    const std::string link(link_name_in(name));
+    if (link.empty() || (name.size() <= kMaxNameSize && WICK_TRY(find(folder / name)).entry)) return name;
+    const std::optional<Entry> entry = WICK_TRY(find(folder / link)).entry;
+    return entry && shows_as_symlink(*entry) ? link : name;
+  };
   // Most paths have no symlink, and one lookup shows that.
-  if (!path.contains("..") && !has_held_folder(normal_path(path), held)) {
+  if (!path.contains("..") && !may_have_hidden_names(path) && !has_held_folder(normal_path(path), held)) {
     Result<FollowedPath> plain = find(normal_path(path));
     if (plain) plain->spellings = {plain->path};
     if (plain ? !is_link(*plain) : plain.error().code != Code::not_directory) return plain;
@@ -74,6 +82,7 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
       if (name == "..") reached = reached.parent_path();
       continue;
     }
+    name = WICK_TRY(own_name(reached, name));
     const FollowedPath found = WICK_TRY(find(reached / name));
     if (!is_link(found)) {
       reached /= name;

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "client/connect/target_text.h"
+#include "client/jobs/full_paths.h"
+#include "client/names/shown_links.h"
 #include "protocol/outage.h"
 
 namespace wick {
@@ -18,6 +20,13 @@ bool is_relative(std::string_view target) {
   return !target.starts_with('/') && !starts_with_capability(target);
 }
 
+Result<std::optional<std::string>> present_path(const Client& client, const Submitter& submitter,
+                                                const Capability& root) {
+  const std::optional<std::string> path = submitter.directory_under(root);
+  if (!path) return std::nullopt;
+  return WICK_TRY(without_hidden_names(client, root, *path));
+}
+
 Result<std::optional<KnownFolder>> present_folder(const Client& client, const Submitter& submitter,
                                                   const Capability& root) {
   if (!submitter.is_in_mount()) return std::nullopt;
@@ -25,7 +34,7 @@ Result<std::optional<KnownFolder>> present_folder(const Client& client, const Su
     return fail(Code::not_found,
                 fmt::format("the present folder {}; go to it anew, or give whole paths", why));
   };
-  const std::optional<std::string> path = submitter.directory_under(root);
+  const std::optional<std::string> path = WICK_TRY(present_path(client, submitter, root));
   if (!path && submitter.directory.empty()) return refuse("has been moved, removed or unmounted");
   if (!path) {
     return fail(Code::invalid,
@@ -44,8 +53,12 @@ Result<std::optional<KnownFolder>> present_folder(const Client& client, const Su
 
 Result<Target> named_target(const Client& client, std::string_view text) {
   const Capability& root = client.login.root;
+  if (may_be_full_path(text)) {
+    if (const auto path = WICK_TRY(from_full_path(client, Submitter::whereabouts(), text)))
+      return checked_target(client, root, *path);
+  }
   if (!is_relative(text)) return checked_target(client, root, text);
-  WICK_TRY(Target::parse(root, text));
+  if (!may_have_hidden_names(text)) WICK_TRY(Target::parse(root, text));
   const std::optional<KnownFolder> here = WICK_TRY(present_folder(client, Submitter::whereabouts(), root));
   if (!here) return checked_target(client, root, text);
   bool has_name = false;

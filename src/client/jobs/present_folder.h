@@ -10,6 +10,10 @@ namespace wick {
 
 bool is_relative(std::string_view target);
 
+// As `Submitter::directory_under`, with each link under its own name.
+Result<std::optional<std::string>> present_path(const Client& client, const Submitter& submitter,
+                                                const Capability& root);
+
 // The present folder, under `root`. Nothing outside a mount.
 Result<std::optional<KnownFolder>> present_folder(const Client& client, const Submitter& submitter,
                                                   const Capability& root);

@@ -58,9 +58,11 @@ Result<std::string> spelled_directory(const JobRequest& request, const Login& lo
   const proto::Descriptor described = WICK_TRY(process.describe(login));
   std::string real = path_in_job(described.directory(), described.mounts());
   const std::string spelled = request.submitter.variable("PWD").value_or(real);
-  if (spelled == real || real != request.submitter.directory || !name_of(spelled, process.mounts))
-    return real;
+  if (spelled == real || !name_of(spelled, process.mounts)) return real;
   std::error_code error;
+  // The submitter's own path has the hidden names of links.
+  if (real != request.submitter.directory && fs::canonical(real, error) != request.submitter.directory)
+    return real;
   return fs::equivalent(spelled, real, error) ? spelled : real;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "client/names/shown_links.h"
+
 namespace wick {
 namespace {
 
@@ -30,7 +32,8 @@ Result<void> check_dots(const Client& client, const Capability& root, std::strin
   return {};
 }
 
-Result<Target> checked_target(const Client& client, const Capability& root, std::string_view text) {
+Result<Target> checked_target(const Client& client, const Capability& root, std::string_view typed) {
+  const std::string text = WICK_TRY(without_hidden_names(client, root, typed));
   Target target = WICK_TRY(Target::parse(root, text));
   WICK_TRY(check_dots(client, root, text));
   if (!must_be_directory(text) || target.names.empty()) return target;

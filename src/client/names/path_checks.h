@@ -17,6 +17,7 @@ inline bool must_be_directory(std::string_view text) {
 Result<void> check_dots(const Client& client, const Capability& root, std::string_view text);
 
 // As `Target::parse`, but it checks the dots, and that a name before a final slash is free or a directory's.
-Result<Target> checked_target(const Client& client, const Capability& root, std::string_view text);
+// It also knows the hidden names of links.
+Result<Target> checked_target(const Client& client, const Capability& root, std::string_view typed);
 
 }  // namespace wick

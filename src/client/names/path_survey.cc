@@ -1,5 +1,7 @@
 #include "client/names/path_survey.h"
 
+#include "protocol/hidden_names.h"
+
 namespace wick {
 namespace {
 
@@ -39,6 +41,8 @@ PathSurvey::Place& PathSurvey::follow(Place& start, std::string_view path) {
 PathSurvey::Place& PathSurvey::step(Place& from, std::string_view name) {
   if (from.kind == Place::Kind::other) return nowhere_;
   if (name.empty() || name == ".") return from;
+  // A hidden name is taken for its link's, which only fetches the wrong names if it is a stored one.
+  if (const std::string_view link = link_name_in(name); !link.empty()) name = link;
   // Where this leads from an unknown place is found out in the next pass.
   if (name == "..") return from.kind == Place::Kind::directory ? *from.parent : nowhere_;
   // A name that is met again before it has been followed to its end is in a loop, and so leads nowhere.

@@ -72,13 +72,6 @@ class ProcFolder {
     return device_at(descriptor_.get(), fmt::format("{}/{}", process, link));
   }
 
-  std::string link_text(pid_t process, std::string_view link) const {
-    std::array<char, PATH_MAX + 1> text = {};
-    std::ignore =
-        readlinkat(descriptor_.get(), fmt::format("{}/{}", process, link).c_str(), text.data(), PATH_MAX);
-    return text.data();
-  }
-
   // What Linux calls the file that the process has open there: a path, or such as "pipe:[7]".
   std::string file_of(pid_t process, int descriptor) const {
     std::array<char, PATH_MAX + 1> text = {};

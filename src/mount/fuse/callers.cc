@@ -1,7 +1,5 @@
 #include "mount/fuse/callers.h"
 
-#include <sys/syscall.h>
-
 #include <sstream>
 
 #include "mount/drafts/proc_folder.h"
@@ -9,19 +7,6 @@
 #include "mount/tree.h"
 
 namespace wick::mount {
-
-bool SystemCall::is_lstat() const {
-#ifdef SYS_lstat
-  if (number == SYS_lstat) return true;
-#endif
-  return (number == SYS_newfstatat || number == SYS_statx) && static_cast<int>(arguments[0]) == AT_FDCWD &&
-         (arguments[number == SYS_statx ? 2 : 3] & AT_SYMLINK_NOFOLLOW) != 0;
-}
-
-bool SystemCall::is_stat() const {
-  return (number == SYS_newfstatat || number == SYS_statx) &&
-         (arguments[number == SYS_statx ? 2 : 3] & (AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)) == 0;
-}
 
 std::optional<SystemCall> call_of(const Processes& processes, pid_t thread, Instant deadline) {
   LinuxLoop& loop = processes.loop();

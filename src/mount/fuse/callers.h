@@ -13,10 +13,6 @@ namespace wick::mount {
 struct Tree;
 
 struct SystemCall {
-  // Whether it describes a plain path without following a symlink.
-  bool is_lstat() const;
-  bool is_stat() const;
-
   long number = 0;
   std::array<uint64_t, 6> arguments = {};
 };

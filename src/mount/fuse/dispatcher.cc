@@ -351,13 +351,11 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   start_even_if_fenced(raw, release, inode_at(raw, id));
 }
 
-void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-  const auto open = [&owner = dispatcher(raw), flags = file->flags](Tree& tree, Request& request,
-                                                                    const InodeRef& inode) {
+void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+  const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request, const InodeRef& inode) {
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
     const uint64_t handle = new_handle(tree, request.thread());
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
-    tree.walks.opened(handle, request.thread(), inode, flags);
     if (tree.inputs.is_lister(request.thread())) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {
@@ -372,7 +370,6 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
 
 template <bool kPlus>
 void on_readdir(fuse_req_t raw, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* file) {
-  dispatcher(raw).tree.walks.listed(file->fh, fuse_req_ctx(raw)->pid);
   start(raw, [=, listing = dispatcher(raw).listings.at(file->fh)](Tree& tree, Request& request) {
     return listing->read(tree, request, offset, size, kPlus);
   });
@@ -435,7 +432,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       WICK_TRY(tree.output_looks.described(*inode, by_handle));
-      tree.walks.described(request.thread(), *inode);
       if (writes) return get_attributes(tree, request, inode);
       if (by_handle) note_size_asker(*inode, request.thread());
       catch_up(tree, *inode);
@@ -446,7 +442,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   };
   on.setattr = on_setattr;
   on.access = [](fuse_req_t raw, Id id, int access) {
-    dispatcher(raw).tree.walks.may_enter(fuse_req_ctx(raw)->pid);
     start_on_path(raw, check_access, inode_at(raw, id), access);
   };
   on.readlink = [](fuse_req_t raw, Id id) {
@@ -486,7 +481,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.readdir = on_readdir<false>;
   on.readdirplus = on_readdir<true>;
   on.releasedir = [](fuse_req_t raw, Id id, fuse_file_info* file) {
-    dispatcher(raw).tree.walks.closed(file->fh);
     const auto release = [handle = file->fh, listing = dispatcher(raw).listings.extract(file->fh).mapped()](
                              Tree& tree, Request& request, const InodeRef& folder) {
       request.answer();

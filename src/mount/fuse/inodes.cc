@@ -285,7 +285,8 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
   attributes.blksize = kBlockSize;
   attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);
   // For a directory, 1 tells `find` that the count of subdirectories is unknown.
-  const bool has_name = (inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID;
+  const bool has_name =
+      (inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID || (inode.link && inode.link->parent);
   attributes.nlink = is_counted(entry) ? std::max(inode.counted_names, has_name ? 1U : 0U)
                                        : stored_count(entry) - (has_name ? 0 : 1);
   attributes.uid = uid_;

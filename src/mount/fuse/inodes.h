@@ -53,6 +53,7 @@ struct Directory {
   };
   std::optional<OwnTime> own_time;
   std::weak_ptr<Inode> last_parent;  // Once it has lost its name.
+  std::weak_ptr<Inode> symlink;      // What it shows as, if it is a link. See links.h.
   uint32_t requests = 0;  // The requests in progress, for which Linux may hold the directory's lock.
 };
 
@@ -75,6 +76,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint32_t counted_names = 0;  // As the servers last said, if `is_counted`.
 
   std::unique_ptr<Directory> directory;
+  InodeRef link;  // The link that this symlink stands for, if any.
 
   uint32_t handles = 0;
   std::set<uint64_t> readers;  // The handles that only read.

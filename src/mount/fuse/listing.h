@@ -1,4 +1,4 @@
-// An open directory. It holds one page of entries at a time, with this mount's drafts merged in.
+// An open directory. It holds the next few thousand entries, with this mount's drafts merged in.
 //
 // An offset is a place in the list of the names that it has given, so a seek goes on after that name whatever
 // has been removed meanwhile. In a job, the offset after the last entry is `preload::kEndOfListing`.
@@ -36,7 +36,7 @@ class Listing final : public OpenDirectory {
   void start_after(std::string name);
   Result<void> seek(Tree& tree, uint64_t offset);
   Result<void> fetch_page(Tree& tree);
-  void look_for_end(Tree& tree, size_t room, bool plus);
+  void read_ahead(Tree& tree);
   uint64_t number_of(const Tree& tree, const Entry& entry) const;
   void give(const std::string& name);
   void count_memory();

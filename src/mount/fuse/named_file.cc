@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/names/shown_links.h"
 #include "mount/drafts/footing.h"
 
 namespace wick::mount {
@@ -105,7 +106,7 @@ void NamedFile::unlink(HardLinks& links) const {
 bool NamedFile::has_drafts_inside() const {
   const auto has_drafts = [&](const Inode* directory) { return tree_.drafts.adds_any_name(*directory); };
   return std::ranges::any_of(inodes, [&](const InodeRef& inode) {
-    return inode->directory &&
+    return inode->directory && !shows_as_symlink(inode->entry) &&
            (inode->entry.home ? std::ranges::any_of(tree_.inodes.sharing_drafts(*inode), has_drafts)
                               : has_drafts(inode.get()));
   });
