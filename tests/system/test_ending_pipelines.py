@@ -63,6 +63,17 @@ class EndingPipelines(MountTest):
             self.assertEqual(run.stdout.read(), b"", request)
             self.assertNotEqual(run.wait(), 0)
 
+    def test_the_request_goes_to_the_main_thread_unless_that_blocks_it(self):
+        start = ("import signal, threading, time; Thread = threading.Thread; "
+                 "[Thread(target=time.sleep, args=[600], daemon=True).start() for _ in range(%d)]; ")
+        in_main = "signal.signal(15, lambda *_: exit(7)); print(flush=True); time.sleep(600)"
+        in_another = ("signal.pthread_sigmask(signal.SIG_BLOCK, [15]); "
+                      "Thread(target=lambda: signal.sigwait([15])).start(); print(flush=True); exit(7)")
+        for program in [start % 50 + in_main] * 10 + [start % 0 + in_another]:
+            run = self.start(f"exec python3 -c '{program}'")
+            run.terminate()
+            self.assertEqual(run.wait(), 7)
+
     def test_a_paused_process_acts_on_the_request_only_once_it_is_resumed(self):
         process = self.cluster.text("spawn", "--on", "p0", "--cwd", self.name, "--", "bash", "-c",
                                     "trap 'cat state; exit 0' TERM; sleep 600 & echo; wait")

@@ -49,11 +49,6 @@ struct OpenFiles {
   std::map<int, OpenFile> by_descriptor;
 };
 
-uint64_t number_in_base(const std::string& text, std::string_view label, int base) {
-  const size_t at = text.find(label);
-  return at == std::string::npos ? 0 : std::strtoull(text.c_str() + at + label.size(), nullptr, base);
-}
-
 // Unlike the folder `fd`, this can be read for an undumpable process, and never waits for the servers.
 OpenFiles read_open_files(const fs::path& thread) {
   OpenFiles files{.thread = thread};
@@ -61,7 +56,7 @@ OpenFiles read_open_files(const fs::path& thread) {
     const std::string text = read_file(AT_FDCWD, fdinfo);
     if (!text.empty()) {
       files.by_descriptor[std::atoi(fdinfo.filename().c_str())] = {
-          number_after(text, "\nmnt_id:"), number_after(text, "\nino:"), number_in_base(text, "flags:", 8)};
+          number_after(text, "\nmnt_id:"), number_after(text, "\nino:"), number_after(text, "flags:", 8)};
     }
     return false;
   });
@@ -115,7 +110,7 @@ std::optional<SeenProcess> read_process(const fs::path& folder, OpenFiles& files
     if (status.empty() || status.contains("\nState:\tZ")) return false;
     lives = true;
     process.switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
-    process.is_doomed |= (number_in_base(status, "\nShdPnd:", 16) >> (SIGKILL - 1) & 1) != 0;
+    process.is_doomed |= has_signal(status, "\nShdPnd:", SIGKILL);
     process.is_resting = process.is_resting && !process.is_doomed && is_resting(thread, status);
     if (files.by_descriptor.empty()) files = read_open_files(thread);
     return false;

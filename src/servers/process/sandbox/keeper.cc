@@ -31,6 +31,7 @@
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
+#include "servers/process/sandbox/signals.h"
 #include "servers/process/sandbox/temporary_folders.h"
 
 namespace wick::process {
@@ -109,13 +110,6 @@ Result<void> choose_process_ids(uint32_t turn) {
   return write_file(AT_FDCWD, "/proc/sys/kernel/ns_last_pid", std::to_string(last));
 }
 
-// They are stopped first, so that none takes another's death for the end of its input. One that gets any
-// other signal than SIGKILL acts on it once it is continued.
-void stop_and_signal(pid_t whom, int signal) {
-  kill(whom, SIGSTOP);
-  kill(whom, signal);
-}
-
 class Keeper {
  public:
   Keeper(const Template& shared, int socket) : shared_(shared), socket_(socket) {}
@@ -189,13 +183,13 @@ class Keeper {
         WICK_TRY(obey(*order));
       } else if (sources[2].revents != 0) {
         last_moment_ = {};
-        stop_and_signal(-1, SIGKILL);
+        stop_and_signal(SIGKILL);
         WICK_TRY(send_note(socket_, {.kind = Note::Kind::out_of_time}));
       }
       if (meter_ && meter_->over_limit()) {
         peak_memory_ = meter_->peak();
         meter_.reset();
-        stop_and_signal(-1, SIGKILL);
+        stop_and_signal(SIGKILL);
         WICK_TRY(send_note(socket_, {.kind = Note::Kind::over_memory}));
       }
     }
@@ -249,7 +243,7 @@ class Keeper {
     }
     if (order.kind == Note::Kind::terminate) {
       terminating_ = true;
-      stop_and_signal(-1, SIGTERM);
+      stop_and_signal(SIGTERM);
       return {};
     }
     if (order.kind == Note::Kind::signal) {
@@ -270,7 +264,7 @@ class Keeper {
     }
     if (reap(); leftovers_) leftovers_->note_request_to_end();
     if (signal == SIGTERM || signal == SIGHUP) grace_ends_ = Clock::now() + grace_;
-    stop_and_signal(-command_, signal);
+    stop_and_signal(signal, command_);
     if (!paused_) kill(-command_, SIGCONT);
   }
 
@@ -349,7 +343,7 @@ class Keeper {
   Result<void> sweep_up() {
     // Orphans become this process's children. If there are none, the kill is skipped, since it makes Linux
     // visit every process of the machine.
-    if (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) stop_and_signal(-1, SIGKILL);
+    if (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) stop_and_signal(SIGKILL);
     while (waitpid(-1, nullptr, __WALL) > 0) continue;
     rusage usage{};
     getrusage(RUSAGE_CHILDREN, &usage);

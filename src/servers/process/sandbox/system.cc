@@ -28,9 +28,13 @@ Result<void> write_file(int folder, const std::string& path, std::string_view te
   return must(write(file.get(), text.data(), text.size()), "write " + path);
 }
 
-uint64_t number_after(const std::string& text, std::string_view label) {
+uint64_t number_after(const std::string& text, std::string_view label, int base) {
   const size_t at = text.find(label);
-  return at == std::string::npos ? 0 : std::strtoull(text.c_str() + at + label.size(), nullptr, 10);
+  return at == std::string::npos ? 0 : std::strtoull(text.c_str() + at + label.size(), nullptr, base);
+}
+
+bool has_signal(const std::string& status, std::string_view label, int signal) {
+  return (number_after(status, label, 16) >> (signal - 1) & 1) != 0;
 }
 
 pid_t fork_into(uint64_t namespaces) {

@@ -20,7 +20,9 @@ Result<Descriptor> must_open(int folder, const std::string& path, int flags);
 Result<void> write_file(int folder, const std::string& path, std::string_view text);
 
 // For the files of /proc and /sys. 0 if the label is missing.
-uint64_t number_after(const std::string& text, std::string_view label);
+uint64_t number_after(const std::string& text, std::string_view label, int base = 10);
+// Whether the set of signals with that label, in a thread's `status`, has this one.
+bool has_signal(const std::string& status, std::string_view label, int signal);
 // Another process's descriptor. It is empty if the machine forbids taking one.
 Descriptor copy_descriptor(pid_t process, int descriptor);
 
