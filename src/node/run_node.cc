@@ -159,9 +159,9 @@ Result<void> run_node(const Folder& folder, const std::string& name) {
   std::unique_ptr<process::Launcher> launcher;
   const auto cgroup = config.role == Role::processor ? process::delegated_cgroup() : std::nullopt;
   const AddressWatch address_watch(cgroup.has_value());
+  raise_descriptor_limit();
   if (config.role == Role::processor)
     launcher = WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, cgroup, true}));
-  raise_descriptor_limit();
   start_log(folder, name);
   if (!is_made_by_up(folder)) {
     WICK_TRY(follow_machine(folder, config));

@@ -20,6 +20,8 @@ namespace wick::preload {
 
 inline constexpr const char* kIndexPath = "/etc/wick-index";
 inline constexpr const char* kLibraryPath = "/etc/wick-preload.so";
+// A symlink, whose text is a number of bytes. It is missing if the job has reserved none.
+inline constexpr const char* kReservedMemoryPath = "/.wick-memory";
 // A symlink whose text is lines: the number of the job's page in the index, and then the paths other than
 // /wick at which the job sees a folder of the name space.
 inline constexpr const char* kMountListPath = "/.wick-mounts";

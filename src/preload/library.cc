@@ -1,5 +1,6 @@
 // The library that /etc/ld.so.preload puts in every job. It answers path calls from the shared index where
-// that is certain to be what FUSE would say, and passes everything else on.
+// that is certain to be what FUSE would say, and passes everything else on. It also shows the job the memory
+// that it has reserved.
 //
 // A program may bring a C library of its own, as old as glibc 2.17. So this one asks for no symbol version,
 // and calls nothing newer than that.
@@ -7,6 +8,7 @@
 #include <dirent.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/sysinfo.h>
 
 #include <cstdarg>
 #include <cstdio>
@@ -75,6 +77,28 @@ std::optional<bool> is_in_name_space(int descriptor, struct statx& file) {
   struct statx root;
   if (!identify(descriptor, "", file) || !identify(AT_FDCWD, JobView::kRoot, root)) return {};
   return file.stx_dev_major == root.stx_dev_major && file.stx_dev_minor == root.stx_dev_minor;
+}
+
+// 0 if there is no such limit.
+uint64_t reserved_memory() {
+  const int saved = errno;
+  std::array<char, 24> digits{};
+  syscall(SYS_readlinkat, AT_FDCWD, kReservedMemoryPath, digits.data(), digits.size() - 1);
+  errno = saved;
+  uint64_t bytes = 0;
+  for (const char digit : std::string_view(digits.data())) bytes = bytes * 10 + (digit - '0');
+  return bytes;
+}
+
+long pages_or(long machines) {
+  const uint64_t bytes = reserved_memory();
+  return bytes == 0 ? machines : static_cast<long>(bytes / getpagesize());
+}
+
+// A job has no other user to give a file to, and Linux says so. But root's `tar` and `cp -a` count that as a
+// failure, since it does not happen to root elsewhere.
+int after_changing_owner(int result) {
+  return result != 0 && errno == EINVAL && syscall(SYS_getuid) == 0 ? 0 : result;
 }
 
 int save_everything(int descriptor) {
@@ -249,6 +273,41 @@ int flock(int descriptor, int how) noexcept {
   const int error = errno;
   (*next)(descriptor, LOCK_UN);
   return refuse(error);
+}
+
+// The C library asks Linux for these with a system call, which no file can cover.
+long sysconf(int name) noexcept {
+  WICK_NEXT(sysconf);
+  const long value = (*next)(name);
+  return name == _SC_PHYS_PAGES || name == _SC_AVPHYS_PAGES ? pages_or(value) : value;
+}
+long get_phys_pages() noexcept { return sysconf(_SC_PHYS_PAGES); }
+long get_avphys_pages() noexcept { return sysconf(_SC_AVPHYS_PAGES); }
+int sysinfo(struct sysinfo* out) noexcept {
+  WICK_NEXT(sysinfo);
+  if ((*next)(out) != 0) return -1;
+  if (const uint64_t bytes = reserved_memory(); bytes != 0) {
+    out->totalram = out->freeram = bytes / out->mem_unit;
+    out->sharedram = out->bufferram = out->totalswap = out->freeswap = 0;
+  }
+  return 0;
+}
+
+int chown(const char* path, uid_t user, gid_t group) noexcept {
+  WICK_NEXT(chown);
+  return after_changing_owner((*next)(path, user, group));
+}
+int lchown(const char* path, uid_t user, gid_t group) noexcept {
+  WICK_NEXT(lchown);
+  return after_changing_owner((*next)(path, user, group));
+}
+int fchown(int descriptor, uid_t user, gid_t group) noexcept {
+  WICK_NEXT(fchown);
+  return after_changing_owner((*next)(descriptor, user, group));
+}
+int fchownat(int directory, const char* path, uid_t user, gid_t group, int flags) noexcept {
+  WICK_NEXT(fchownat);
+  return after_changing_owner((*next)(directory, path, user, group, flags));
 }
 
 // A program built with AddressSanitizer refuses to start unless that library comes first in this list. So in

@@ -72,6 +72,8 @@ Result<void> check_descriptor(const proto::Descriptor& process) {
   }
   if (process.has_origin() && !is_plain_path(process.origin().path()))
     return fail(Code::invalid, "the folder in which a command was submitted needs a plain path");
+  if (process.owner().uid() == UINT32_MAX || process.owner().gid() == UINT32_MAX)
+    return fail(Code::invalid, "Linux has no user or group 4294967295");
   if (process.callable_size() > kMaxCallable)
     return fail(Code::too_large, "a command can be given at most 64 services");
   const auto has_zero = [](const std::string& text) { return text.contains('\0'); };

@@ -151,15 +151,19 @@ TEST_F(ObjectsTest, ExitingWithZeroIsNotEnough) {
   });
 }
 
-TEST_F(ObjectsTest, ALogIsExactUpToItsLimitAndThenVisiblyCut) {
+TEST_F(ObjectsTest, ALogIsExactUpToItsLimitAndThenVisiblyCutButForItsEnd) {
   cluster_.commands()["flood"] = [](FakeProcess& self) {
     for (int i = 0; i < 20; ++i) self.print(std::string(1 << 20, '\xff'));
+    self.print("error");
     return 0;
   };
   cluster_.run([&] {
     const std::string out = result_of({{"flood"}}).out;
     EXPECT_EQ(out.find_first_not_of('\xff'), kLogLimit);
-    EXPECT_EQ(out.substr(kLogLimit), "\nwick: the log is cut here, at its limit of 16 MiB\n");
+    EXPECT_TRUE(out.substr(kLogLimit) ==
+                "\nwick: the log is cut here, at its limit of 16 MiB\n"
+                "wick: 3145733 bytes are left out, and its end follows\n" +
+                    std::string((1 << 20) - 5, '\xff') + "error");
   });
 }
 

@@ -120,6 +120,15 @@ class Reports(ClusterTest):
         reason = wick.connect(dir=self.cluster.dir).submit(["sh", "-c", script]).wait().reason
         self.assertRegex(reason, "/tmp/scratch.*is cut")
 
+    def test_a_log_past_its_limit_keeps_its_start_and_its_end(self):
+        script = "echo start; head -c 20000000 /dev/zero; echo the error; echo made > /wick/made"
+        for flags in [], ["--output=made"]:
+            job = self.cluster.text("submit", *flags, "--", "sh", "-c", script)
+            self.cluster.run("wait", job)
+            log = self.cluster.run("logs", job).stdout
+            self.assertRegex(log.replace(b"\0", b""), rb"^start\n\nwick: .* cut .*\nwick: .*\nthe error\n$")
+            self.assertEqual(log.count(0), (17 << 20) - len("start\nthe error\n"))
+
     def test_a_signal_ends_the_command_though_a_frame_has_failed(self):
         words = ["--frames", "1-2", "--max-running", 1, "sh", "-c", "test {frame} = 2 && echo && sleep 1000"]
         with self.cluster.start("run", *words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as run:

@@ -79,13 +79,13 @@ class Surroundings(ClusterTest):
         variables = {"OCIO": "a b=c", "HOME": "/home/ann", "TMPDIR": "/scratch", "DISPLAY": ":0",
                      "SSH_AUTH_SOCK": "/run/agent", "MAKEFLAGS": "-j4 --jobserver-auth=3,4"}
         script = 'echo "$OCIO|$HOME|$TMPDIR$DISPLAY$SSH_AUTH_SOCK$WICK_DIR|$MAKEFLAGS"; umask'
-        self.assertEqual(self.both(script, variables=variables, umask=0o27), ["a b=c|/tmp||-j4 ", "0027"])
-        self.assertEqual(self.both(script, variables=variables, env="OCIO=other")[0], "other|/tmp||-j4 ")
+        self.assertEqual(self.both(script, variables=variables, umask=0o27), ["a b=c|/tmp||", "0027"])
+        self.assertEqual(self.both(script, variables=variables, env="OCIO=other")[0], "other|/tmp||")
         self.assertEqual(self.both(script, variables=variables, umask=0o27, clean_env=True, env="DISPLAY"),
                          ["|/tmp|:0|", "0022"])
         self.assertEqual(sorted(line.split("=")[0] for line in
                                 self.cluster.text("run", "--clean-env", "--", "env").splitlines()),
-                         ["HOME", "PATH", "WICK_ATTEMPT", "WICK_NODE"])
+                         ["HOME", "PATH", "WICK_ATTEMPT", "WICK_CORES", "WICK_NODE"])
 
     def test_a_job_says_if_it_cannot_run_the_program_that_the_submitter_would(self):
         (self.cluster.scratch / "uname").touch(0o755)

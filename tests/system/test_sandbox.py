@@ -133,7 +133,9 @@ class SandboxTest(ClusterTest):
         flood = self.cluster.run("run", "--", "head", "-c", 200 << 20, "/dev/zero").stdout
         self.assertEqual(flood.count(0), 200 << 20)
         flood = self.cluster.run("logs", self.cluster.json("jobs", "--limit", 1)["jobs"][0]["id"]).stdout
-        self.assertEqual(flood.lstrip(b"\0"), b"\nwick: the log is cut here, at its limit of 16 MiB\n")
+        cut = (b"\nwick: the log is cut here, at its limit of 16 MiB\n"
+               b"wick: %d bytes are left out, and its end follows\n" % (183 << 20))
+        self.assertTrue(flood == bytes(16 << 20) + cut + bytes(1 << 20))
 
     def ending(self, script, *options):
         result = self.cluster.run("--json", "run", *options, "--", "sh", "-c", script, status=None)
@@ -177,8 +179,10 @@ class SettingsTest(ClusterTest):
     """Each starts a cluster in new namespaces, which take everything with them when they end."""
 
     shape = None
+    # The job's user and the submitter's make one line, said twice.
     JOB = ("wick up --processors 1 > /dev/null && "
-           "wick run -- sh -c 'echo saved > f; id -u; ! cat /proc/1/environ' && wick cat /f")
+           "{ wick run -- sh -c 'echo saved > f; id -u; ! cat /proc/1/environ' && id -u; } | uniq -d | wc -l "
+           "&& wick cat /f")
 
     def expect_a_job_to_work(self, unshare, script=JOB):
         cluster = Cluster()
@@ -186,7 +190,7 @@ class SettingsTest(ClusterTest):
         command = ["unshare", *unshare, "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
                    "sh", "-ec", f"ip link set lo up; {script}"]
         result = subprocess.run(command, env=cluster.env, capture_output=True, text=True, timeout=120)
-        self.assertEqual((result.stdout, result.returncode), ("1000\nsaved\n", 0), result.stderr)
+        self.assertEqual((result.stdout, result.returncode), ("1\nsaved\n", 0), result.stderr)
 
     def test_inside_a_user_namespace(self):
         self.expect_a_job_to_work(["--map-root-user"])

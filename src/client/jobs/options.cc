@@ -90,7 +90,7 @@ constexpr JobOption kOptions[] = {
     {"--root", "root", process, one, "TARGET", "the directory that it sees as /wick, instead of your root",
      [](JobRequest& job, Text text) { return set(job.root, text); }},
     {"--env", "env", process, many, "TEXT", "NAME=VALUE, or NAME to pass on yours", read_variable},
-    {"--clean-env", "clean_env", process, flag, "", "pass on neither your environment nor your umask",
+    {"--clean-env", "clean_env", process, flag, "", "pass on no environment, umask or resource limits",
      [](JobRequest& job, Text) { return set(job.clean_environment, true); }},
     {"--cores", "cores", process, one, "N", "cores to reserve, and to keep it to",
      [](JobRequest& job, Text text) { return read_number(text, job.process.cores); }},

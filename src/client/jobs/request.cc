@@ -93,17 +93,19 @@ Result<void> JobRequest::resolve(const Client& client) {
   }
   for (std::string& output : process.outputs) output = name_of(output, process.mounts).value_or(output);
 
+  process.owner = submitter.owner(process.mounts);
   if (!clean_environment) {
     const bool own_path = std::ranges::any_of(
         process.environment, [](const std::string& each) { return each.starts_with("PATH="); });
     if (!own_path && !process.arguments.empty()) {
       process.intended_program = find_local_program(submitter.variable("PATH").value_or(""), process);
     }
-    std::vector<std::string> environment = submitter.portable_environment();
+    std::vector<std::string> environment = submitter.portable_environment(process.mounts);
     environment.push_back("PWD=" + WICK_TRY(spelled_directory(*this, client.login)));
     std::ranges::move(process.environment, std::back_inserter(environment));
     process.environment = std::move(environment);
     process.umask = submitter.umask;
+    process.resource_limits = submitter.resource_limits;
   }
   for (const auto& [variable, target] : calls) {
     process.callable.push_back(WICK_TRY(capability_at(client, target)));

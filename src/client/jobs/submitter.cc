@@ -2,30 +2,36 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <grp.h>
 #include <linux/magic.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "platform/linux/read_file.h"
 #include "protocol/descriptor.h"
+#include "protocol/passed_limits.h"
 
 namespace wick {
 namespace {
 
-// These name folders, sockets, terminals, cards and sessions that exist only on the submitter's machine.
 // clang-format off
+constexpr std::string_view kFolderNames[] = {
+    "HOME", "TMPDIR", "TMP", "TEMP", "TEMPDIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME",
+    "XDG_STATE_HOME"};
+// These name sockets, terminals, cards and sessions that exist only on the submitter's machine.
 constexpr std::string_view kLocalNames[] = {
-    "HOME", "TMPDIR", "TMP", "TEMP", "TEMPDIR", "PWD", "OLDPWD", "_", "SHLVL", "HOST", "HOSTNAME", "MAIL",
+    "PWD", "OLDPWD", "_", "SHLVL", "HOST", "HOSTNAME", "MAIL",
     "DISPLAY", "WAYLAND_DISPLAY", "XAUTHORITY", "ICEAUTHORITY", "SESSION_MANAGER", "DESKTOP_SESSION", "WINDOWID",
     "PULSE_SERVER", "GPG_AGENT_INFO", "GPG_TTY", "KRB5CCNAME", "TMUX", "TMUX_PANE", "STY", "MAKE_TERMOUT",
     "MAKE_TERMERR", "NOTIFY_SOCKET", "JOURNAL_STREAM", "INVOCATION_ID", "LISTEN_FDS", "LISTEN_PID",
-    "XDG_RUNTIME_DIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME", "XDG_SEAT",
-    "XDG_VTNR", "XDG_CURRENT_DESKTOP", "CUDA_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES",
-    "DRI_PRIME"};
+    "XDG_RUNTIME_DIR", "XDG_SEAT", "XDG_VTNR", "XDG_CURRENT_DESKTOP", "CUDA_VISIBLE_DEVICES",
+    "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "DRI_PRIME"};
 // clang-format on
 constexpr std::string_view kLocalPrefixes[] = {"WICK_", "SSH_", "DBUS_", "XDG_SESSION_", "GNOME_KEYRING_"};
 constexpr std::string_view kMakeFlags[] = {"MAKEFLAGS", "MFLAGS", "CARGO_MAKEFLAGS"};
@@ -35,13 +41,49 @@ bool is_local(std::string_view name) {
          std::ranges::any_of(kLocalPrefixes, [&](std::string_view each) { return name.starts_with(each); });
 }
 
-// Removes make's jobserver from its flags. It is a pipe of this machine, and in a job its descriptor numbers
-// would be other files.
-std::string without_jobserver(std::string flags) {
-  for (size_t at = 0; (at = flags.find("--jobserver-")) != std::string::npos;) {
-    flags.erase(at, flags.find(' ', at) - at);
+// Removes make's job server from its flags. It is a pipe of this machine, and in a job its descriptor numbers
+// would be other files. Its -j goes with it, since that counted the commands of the whole build.
+std::string without_job_server(std::string_view flags) {
+  const std::string_view options = flags.substr(0, flags.find(" -- "));
+  if (!options.contains("--jobserver-")) return std::string(flags);
+  std::vector<std::string_view> kept;
+  for (const auto part : std::views::split(options, ' ')) {
+    const std::string_view word(part.begin(), part.end());
+    if (!word.starts_with("--jobserver-") && !word.starts_with("-j")) kept.push_back(word);
   }
-  return flags;
+  return fmt::format("{}{}", fmt::join(kept, " "), flags.substr(options.size()));
+}
+
+// How a job finds a folder of this machine. It does not have the local symlinks that lead into a mount.
+std::optional<std::string> shown_folder(const std::string& folder, std::span<const MountedFolder> shown) {
+  const auto is_shown = [&](const std::filesystem::path& path) {
+    return std::ranges::any_of(shown,
+                               [&](const MountedFolder& each) { return is_within(path, each.folder); });
+  };
+  if (shown.empty() || !folder.starts_with('/')) return std::nullopt;
+  if (is_shown(std::filesystem::path(folder).lexically_normal())) return folder;
+  std::error_code missing;
+  const std::filesystem::path real = std::filesystem::canonical(folder, missing);
+  return is_shown(real) ? std::optional(real.string()) : std::nullopt;
+}
+
+std::optional<uint32_t> number_in_options(const MountRecord& mount, std::string_view label) {
+  const size_t at = mount.options.find(label);
+  if (at == std::string::npos) return std::nullopt;
+  return std::strtoul(mount.options.c_str() + at + label.size(), nullptr, 10);
+}
+
+// For `getpwuid_r` or `getgrgid_r`. It is empty if the number has none.
+template <typename Record>
+std::string name_of(int (*look_up)(uint32_t, Record*, char*, size_t, Record**), uint32_t number,
+                    char* Record::* name) {
+  Record record{};
+  Record* found = nullptr;
+  // A group's record has the names of all its members.
+  std::vector<char> buffer(1024);
+  while (look_up(number, &record, buffer.data(), buffer.size(), &found) == ERANGE)
+    buffer.resize(2 * buffer.size());
+  return found == nullptr ? "" : found->*name;
 }
 
 // Reads the umask from /proc, because the system call that reads it also sets it, which other threads would
@@ -63,6 +105,14 @@ std::string mount_source(const Capability& root) {
 Submitter Submitter::this_process() {
   Submitter submitter = whereabouts();
   submitter.umask = current_umask();
+  for (const PassedLimit& kind : kPassedLimits) {
+    rlimit own{};
+    getrlimit(static_cast<int>(kind.resource), &own);
+    proto::ResourceLimit& limit = submitter.resource_limits.emplace_back();
+    limit.set_resource(kind.resource);
+    limit.set_soft(own.rlim_cur);
+    limit.set_hard(own.rlim_max);
+  }
   for (char** each = environ; *each != nullptr; ++each) submitter.environment.emplace_back(*each);
   return submitter;
 }
@@ -72,7 +122,9 @@ Submitter Submitter::whereabouts() {
   Submitter submitter{.directory = std::filesystem::current_path(removed), .mounts = read_mount_table()};
   if (const char* proper = std::getenv(kMountVariable)) {
     for (MountRecord& mount : submitter.mounts) {
-      if (mount.source == kSandboxMountSource) mount.source = proper;
+      if (mount.source != kSandboxMountSource) continue;
+      mount.source = proper;
+      mount.options.clear();  // They name its owner as the processor knows it.
     }
   }
   // With no mask Linux asks the file system nothing, and answers even in another user's mount.
@@ -117,14 +169,31 @@ std::optional<std::string> Submitter::directory_under(const Capability& root) co
   return rebased(directory, mount->folder, mount->root);
 }
 
-std::vector<std::string> Submitter::portable_environment() const {
+std::vector<std::string> Submitter::portable_environment(std::span<const MountedFolder> shown) const {
   std::vector<std::string> portable;
   for (const std::string& setting : environment) {
-    const std::string_view name = std::string_view(setting).substr(0, setting.find('='));
+    const std::string name = setting.substr(0, setting.find('='));
     if (name.empty() || name == setting || is_local(name)) continue;
-    portable.push_back(std::ranges::count(kMakeFlags, name) > 0 ? without_jobserver(setting) : setting);
+    std::optional<std::string> value = setting.substr(name.size() + 1);
+    if (std::ranges::count(kMakeFlags, name) > 0) value = without_job_server(*value);
+    if (std::ranges::count(kFolderNames, name) > 0) value = shown_folder(*value, shown);
+    if (value) portable.push_back(name + "=" + *value);
   }
   return portable;
+}
+
+proto::ProcessOwner Submitter::owner(std::span<const MountedFolder> shown) const {
+  proto::ProcessOwner owner;
+  owner.set_uid(getuid());
+  owner.set_gid(getgid());
+  for (const MountRecord& mount : mounts) {
+    if (shown.empty() || mount.folder != shown.front().folder) continue;
+    owner.set_uid(number_in_options(mount, "user_id=").value_or(getuid()));
+    owner.set_gid(number_in_options(mount, "group_id=").value_or(getgid()));
+  }
+  owner.set_user(name_of(getpwuid_r, owner.uid(), &passwd::pw_name));
+  owner.set_group(name_of(getgrgid_r, owner.gid(), &group::gr_name));
+  return owner;
 }
 
 std::optional<std::string> Submitter::variable(std::string_view name) const {

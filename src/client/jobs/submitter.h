@@ -1,8 +1,10 @@
 // What a job takes over from the process that submits it, so that a command means on the pool what it means
-// here: the environment, the umask, and the paths at which the name space is mounted.
+// here: the environment, the umask, the resource limits, the user, and the paths at which the name space is
+// mounted.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,12 +31,16 @@ struct Submitter {
   // The working directory's path under `root`, as Linux last knew it. Nothing if it is not in a mount of
   // `root`.
   std::optional<std::string> directory_under(const Capability& root) const;
-  // The environment, less what belongs to this machine, its desktop or Wick.
-  std::vector<std::string> portable_environment() const;
+  // The environment, less what belongs to this machine, its desktop or Wick. A folder such as $HOME belongs
+  // to this machine unless it lies in one of `shown`.
+  std::vector<std::string> portable_environment(std::span<const MountedFolder> shown) const;
+  // Who owns the files of the first of `shown`, or with none, who this process is.
+  proto::ProcessOwner owner(std::span<const MountedFolder> shown) const;
   std::optional<std::string> variable(std::string_view name) const;
 
   std::vector<std::string> environment = {};  // NAME=VALUE
   uint32_t umask = 022;
+  std::vector<proto::ResourceLimit> resource_limits = {};
   std::filesystem::path directory;  // Without symlinks. Empty if it has been removed or unmounted.
   uint64_t directory_inode = 0;
   std::string directory_mount = {};  // Its `MountRecord::id`.

@@ -24,6 +24,7 @@ void add_environment(const proto::Descriptor& descriptor, const std::string& nod
     values[setting.substr(0, equals)] = setting.substr(equals + 1);
   }
   values["WICK_NODE"] = node;
+  values.erase("WICK_CORES");  // The sandbox sets it.
   // Only with the network can a job use a login.
   if (descriptor.network()) values[kMountVariable] = mount_source(login.root);
   // What is started with its parent's environment is no part of that attempt or service.
@@ -70,6 +71,8 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   }
   order.plan.set_intended_program(descriptor.intended_program());
   order.plan.set_umask(descriptor.has_umask() ? descriptor.umask() : kUsualUmask);
+  if (descriptor.has_owner()) *order.plan.mutable_owner() = descriptor.owner();
+  *order.plan.mutable_resource_limits() = descriptor.resource_limits();
   order.plan.set_one_stream(descriptor.one_stream());
   order.plan.set_network(order.network);
   order.plan.set_cores(descriptor.cores());

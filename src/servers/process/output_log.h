@@ -1,6 +1,6 @@
-// What a process has written to one stream: exact up to `kLogLimit`, and then visibly cut. For a reader who
-// wants the whole, what lies beyond is kept until they have taken it. New bytes are held back, and
-// become part of the log when they are released.
+// What a process has written to one stream: exact up to `kLogLimit`, then visibly cut, and at last its end.
+// For a reader who wants the whole, what lies beyond is kept until they have taken it. New bytes are held
+// back, and become part of the log when they are released.
 #pragma once
 
 #include <fmt/core.h>
@@ -26,8 +26,17 @@ class OutputLog {
     const size_t size = offset - written_;
     append(std::string_view(held_).substr(0, size));
     held_.erase(0, size);
+    add_end_if_complete();
   }
-  void drop_held() { std::string().swap(held_); }
+  void drop_held() {
+    std::string().swap(held_);
+    add_end_if_complete();
+  }
+  // Nothing more will be held.
+  void close() {
+    closed_ = true;
+    add_end_if_complete();
+  }
 
   const std::string& text() const { return text_; }
   uint64_t size(bool whole) const { return whole ? written_ : text_.size(); }
@@ -60,6 +69,8 @@ class OutputLog {
   }
 
  private:
+  static constexpr size_t kKeptEnd = 1 << 20;
+
   void append(std::string_view bytes) {
     const size_t room = kLogLimit - std::min<uint64_t>(written_, kLogLimit);
     written_ += bytes.size();
@@ -68,13 +79,25 @@ class OutputLog {
     if (text_.size() == kLogLimit)
       text_ += fmt::format("\nwick: the log is cut here, at its limit of {} MiB\n", kLogLimit >> 20);
     if (whole_) untaken_ += bytes.substr(room);
+    end_ += bytes.substr(room);
+    if (end_.size() > 2 * kKeptEnd) end_.erase(0, end_.size() - kKeptEnd);
+  }
+
+  void add_end_if_complete() {
+    if (!closed_ || !held_.empty() || end_.empty()) return;
+    const size_t size = std::min(end_.size(), kKeptEnd);
+    text_ += fmt::format("wick: {} bytes are left out, and its end follows\n", written_ - kLogLimit - size);
+    text_ += std::string_view(end_).substr(end_.size() - size);
+    std::string().swap(end_);
   }
 
   uint64_t taken() const { return written_ - untaken_.size(); }
 
   bool whole_;
+  bool closed_ = false;
   uint64_t written_ = 0;
   std::string text_;
+  std::string end_;  // The latest bytes past the limit.
   std::string untaken_;
   std::string held_;
 };

@@ -232,6 +232,8 @@ void Process::live() {
     early_pass.spawn([this] { std::ignore = gate_->pass_for_good(loop_.now() + kLookupTimeout); });
   };
   Ending ending = run();
+  out_.close();
+  err_.close();
   running_ = false;
   exited_.notify_all();
   if (order_.gateway) order_.gateway->conclude(ending);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <grp.h>
+#include <linux/securebits.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -14,7 +15,9 @@
 #include "platform/linux/string_list.h"
 #include "platform/linux/time_slice.h"
 #include "protocol/descriptor.h"
+#include "servers/process/sandbox/accounts.h"
 #include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/resource_limits.h"
 
 namespace wick::process {
 namespace {
@@ -35,16 +38,22 @@ Result<void> drop_privileges(const Template& shared) {
   // may refuse it to the jobs' account, which has no privileges anyway.
   const int unshared = unshare(CLONE_NEWUSER);
   if (!shared.root.changes_identity) WICK_TRY(must(unshared, "make a user namespace"));
-  if (unshared == 0) {
-    const Result<void> mapped = map_identity(shared.root.proc.get(), "self", shared.outside(), kJobIdentity);
-    if (!mapped && !shared.root.changes_identity) return mapped;
-  }
+  // Otherwise a job that is user 0 there would keep them.
+  if (unshared == 0)
+    WICK_TRY(
+        must(prctl(PR_SET_SECUREBITS, SECBIT_NOROOT | SECBIT_NOROOT_LOCKED), "give up the rights of root"));
   for (const auto& [resource, most] :
        {std::pair(RLIMIT_NPROC, kMostTasks), std::pair(RLIMIT_CORE, rlim_t{0})}) {
     const rlimit limit{most, most};
     setrlimit(resource, &limit);  // Fails only if it is lower already.
   }
   return shared.filter.load();
+}
+
+Result<void> take_identity(const Template& shared, const proto::Plan& plan) {
+  const Result<void> mapped =
+      map_identity(shared.root.proc.get(), "self", shared.outside(), identity_of(plan));
+  return shared.root.changes_identity ? Result<void>() : mapped;
 }
 
 Result<void> get_ready(const Template& shared, const CommandDescriptors& descriptors) {
@@ -135,6 +144,9 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   // When the machine runs out of memory, Linux should kill a job and not a node.
   std::ignore = write_file(shared.root.proc.get(), "self/oom_score_adj", "1000");
   const proto::Plan plan = read_plan(descriptors.plan);
+  if (const Result<void> taken = take_identity(shared, plan); !taken) {
+    give_up(descriptors.node, Note::failure(taken.error().message));
+  }
   if (const Result<void> pinned = plan.pinned_to().empty() ? Result<void>() : pin(shared, plan); !pinned) {
     give_up(descriptors.node, Note::failure(pinned.error().message));
   }
@@ -144,6 +156,9 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   if (const std::optional<Note> refusal = enter_directory(plan)) give_up(descriptors.node, *refusal);
   umask(plan.umask());
   if (plan.one_stream()) dup2(STDOUT_FILENO, STDERR_FILENO);
+  if (const Result<void> limited = take_resource_limits(plan); !limited) {
+    give_up(descriptors.node, Note::failure(limited.error().message));
+  }
   eventfd_t raised = 0;
   if (eventfd_read(descriptors.gate, &raised) != 0) _exit(kCannotRun);
   if (!send_note(descriptors.node, {.kind = Note::Kind::executing})) _exit(kCannotRun);

@@ -3,12 +3,12 @@
 // own.
 #pragma once
 
-#include "wick/error.h"
+#include "servers/process/sandbox/covers.h"
 
 namespace wick::process {
 
 // For the keeper, once the sandbox has its own root and /proc. The name that it has inherited, the
 // processor's, is the start of the new one. `machine_hosts` is added to /etc/hosts.
-Result<void> become_own_host(const std::string& machine_hosts);
+Result<void> become_own_host(Covers& covers, const std::string& machine_hosts);
 
 }  // namespace wick::process

@@ -61,11 +61,8 @@ Result<void> write_own_files(const std::string& host_name) {
     WICK_TRY(must(symlink(target, (kStage + name).c_str()), "make a link"));
   }
   const std::pair<const char*, std::string> files[] = {
-      {"/etc/passwd", fmt::format("wick:x:{0}:{0}::/tmp:/bin/sh\nwick:x:{1}:{1}::/tmp:/bin/sh\n"
-                                  "nobody:x:65534:65534::/tmp:/bin/sh\n",
-                                  kJobIdentity.uid, kJobAccount.uid)},
-      {"/etc/group",
-       fmt::format("wick:x:{}:\nwick:x:{}:\nnogroup:x:65534:\n", kJobIdentity.gid, kJobAccount.gid)},
+      {"/etc/passwd", ""},
+      {"/etc/group", ""},
       {"/etc/hosts", fmt::format("127.0.0.1 localhost {}\n", host_name)},
       {"/etc/hostname", ""},
       {"/etc/resolv.conf", ""},

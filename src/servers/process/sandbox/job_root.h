@@ -11,8 +11,6 @@ namespace wick::process {
 // What root's jobs run as. No distribution hands it out; a daemon that runs as `nobody` could trace its
 // peers.
 inline constexpr Identity kJobAccount{65533, 65533};
-// Who a job is in its own user namespace.
-inline constexpr Identity kJobIdentity{1000, 1000};
 
 struct JobRoot {
   // For the launcher. The folder of segments passes on from the root that this one replaces, if any.

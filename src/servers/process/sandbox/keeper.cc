@@ -21,6 +21,7 @@
 #include "platform/linux/read_file.h"
 #include "platform/linux/turn_helper.h"
 #include "preload/index_layout.h"
+#include "servers/process/sandbox/accounts.h"
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
@@ -31,6 +32,7 @@
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
+#include "servers/process/sandbox/reservation.h"
 #include "servers/process/sandbox/signals.h"
 #include "servers/process/sandbox/temporary_folders.h"
 
@@ -120,18 +122,18 @@ class Keeper {
     const std::string resolver = network ? read_file(AT_FDCWD, "/etc/resolv.conf") : "";
     WICK_TRY(shared_.root.enter());
     WICK_TRY(enter_own_root());
-    WICK_TRY(mount_temporary_folders());
+    WICK_TRY(covers_.open());
+    WICK_TRY(mount_temporary_folders(shared_.outside()));
     WICK_TRY(
         must(mount("devpts", "/dev/pts", "devpts", MS_RDONLY | MS_NOSUID | MS_NOEXEC, "ptmxmode=666,max=32"),
              "give the job pseudo-terminals of its own"));
-    if (network) {
-      WICK_TRY(cover_with_text("/etc/resolv.conf", resolver));
-    } else {
-      empty_network = WICK_TRY(enter_empty_network(std::move(empty_network)));
-    }
+    if (!network) empty_network = WICK_TRY(enter_empty_network(std::move(empty_network)));
     WICK_TRY(mount_proc());
+    if (network) WICK_TRY(covers_.set("/etc/resolv.conf", resolver));
     WICK_TRY(choose_process_ids(turn));
-    WICK_TRY(become_own_host(hosts));
+    WICK_TRY(become_own_host(covers_, hosts));
+    // The mounts are made now, so that the job need not wait for them.
+    WICK_TRY(list_accounts(covers_, {}));
     WICK_TRY(make_read_only("/proc"));
     all_segments_ = WICK_TRY(must_open(AT_FDCWD, "/segments", O_PATH));
     WICK_TRY(mount_memory("/segments", "mode=755"));
@@ -147,12 +149,6 @@ class Keeper {
     const Descriptor gate(eventfd(0, EFD_CLOEXEC));
     WICK_TRY(must(gate.get(), "make an eventfd"));
     WICK_TRY(fork_command({input[0].get(), out[1].get(), err[1].get()}, gate.get()));
-    // The limit is raised because every spare's descriptors wait in a socket, and all of one user's count
-    // against the sender's limit.
-    if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
-      files.rlim_cur = files.rlim_max;
-      setrlimit(RLIMIT_NOFILE, &files);
-    }
     // The mount is made after the fork, so that only the node has its descriptor, and the node's death ends
     // the connection.
     const Descriptor fuse = WICK_TRY(mount_name_space());
@@ -293,6 +289,8 @@ class Keeper {
           process::bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), name), preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
+    WICK_TRY(list_accounts(covers_, plan));
+    WICK_TRY(show_reservation(covers_, plan));
     WICK_TRY(finish_own_root(plan));
     if (!cgroup.empty()) {
       WICK_TRY(must(dprintf(cgroup.front().get(), "%d", command_), "put the job in its cgroup"));
@@ -363,6 +361,7 @@ class Keeper {
 
   const Template& shared_;
   int socket_;
+  Covers covers_;
   Descriptor all_segments_;
   Descriptor plan_;
   Descriptor command_socket_;

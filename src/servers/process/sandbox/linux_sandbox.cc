@@ -12,6 +12,7 @@
 #include "protocol/process_objects.h"
 #include "servers/process/endings.h"
 #include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/resource_limits.h"
 #include "servers/process/sandbox/system.h"
 #include "wick/entry.h"
 #include "wick/threads.h"
@@ -142,6 +143,7 @@ class LinuxSandbox final : public Sandbox {
     pipes_ = {&out, &err};
     const Finally let_go([this] { pipes_.clear(); });
     Ending ending = wait_for_exit(plan);
+    add_to_reason(ending, report_lower_limits(plan));
     succeeded_ = ending.cause() == Ending::EXITED && ending.status() == 0 && !terminated_;
     input_read_at_exit_ = input_read();
     descriptors_[kInputExit] = {};  // A write that is waiting for room now fails.
@@ -314,6 +316,8 @@ class LinuxSandbox final : public Sandbox {
       cgroup_ = WICK_TRY(context_.cgroups->add(plan));
     }
     plan.mutable_pinned_to()->Add(cores_.begin(), cores_.end());
+    plan.add_environment(
+        fmt::format("WICK_CORES={}", cores_.empty() ? context_.cores.size() : cores_.size()));
     const std::string bytes = plan.SerializeAsString();
     if (write(descriptors_[kPlan].get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
       return system_error("cannot pass the command to its sandbox");

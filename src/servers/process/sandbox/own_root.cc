@@ -106,15 +106,6 @@ Result<void> enter_own_root() {
   return must(chroot("."), "change the root");
 }
 
-// The text is kept where the name space will hide it. In /tmp it would count as the job's, and once removed
-// it could not be bound again by `make_place`.
-Result<void> cover_with_text(const std::string& path, std::string_view text) {
-  const std::string staged = "/wick" / fs::path(path).filename();
-  WICK_TRY(write_file(AT_FDCWD, staged, text));
-  WICK_TRY(bind(staged, path));
-  return seal(path);
-}
-
 Result<void> bind_at_new_places(const std::map<std::string, std::string>& sources) {
   std::vector<fs::path> covered;
   for (const auto& [place, source] : sources) {

@@ -15,8 +15,6 @@ namespace wick::process {
 // Replaces the root that all sandboxes share with a copy of its top level, in which the keeper can make
 // folders. Call it before there is a job.
 Result<void> enter_own_root();
-// Gives a file other contents, in this sandbox alone. Call it before /wick is mounted.
-Result<void> cover_with_text(const std::string& path, std::string_view text);
 
 // Makes a mount point for each path, and binds its source there.
 Result<void> bind_at_new_places(const std::map<std::string, std::string>& sources);

@@ -24,7 +24,7 @@ Result<Descriptor> must_open(int folder, const std::string& path, int flags) {
 }
 
 Result<void> write_file(int folder, const std::string& path, std::string_view text) {
-  const Descriptor file = WICK_TRY(must_open(folder, path, O_WRONLY | O_CREAT));
+  const Descriptor file = WICK_TRY(must_open(folder, path, O_WRONLY | O_CREAT | O_TRUNC));
   return must(write(file.get(), text.data(), text.size()), "write " + path);
 }
 

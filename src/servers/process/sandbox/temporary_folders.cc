@@ -3,15 +3,14 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <filesystem>
-
-#include "servers/process/sandbox/system.h"
 
 namespace wick::process {
 
 // The three are parts of one file system, so that one measurement gives the memory that they take.
-Result<void> mount_temporary_folders() {
+Result<void> mount_temporary_folders(Identity job) {
   WICK_TRY(mount_memory("/tmp", "mode=755"));
   for (const std::string folder : {"/dev/shm", "/var/tmp", "/tmp"}) {
     const std::string part = "/tmp/parts" + folder;
@@ -19,7 +18,8 @@ Result<void> mount_temporary_folders() {
     WICK_TRY(must(chmod(part.c_str(), 01777), "open a temporary folder to the job"));
     WICK_TRY(bind(part, folder));
   }
-  return {};
+  // It may be the job's home, which some programs refuse if it is another's.
+  return must(chown("/tmp", job.uid, job.gid), "give the job its /tmp");
 }
 
 std::string find_temporary_file() {

@@ -3,11 +3,11 @@
 
 #include <string>
 
-#include "wick/error.h"
+#include "servers/process/sandbox/system.h"
 
 namespace wick::process {
 
-Result<void> mount_temporary_folders();
+Result<void> mount_temporary_folders(Identity job);
 
 // The path of a file with bytes in it that is still in /tmp or /var/tmp, or nothing. Hidden files do not
 // count: /tmp is also the job's home, where programs keep their caches.
