@@ -9,6 +9,7 @@ from ._wick import Capability, Connection, NativeService
 from .gateway import Handler, JobConnection, JobService
 
 _SECONDS_TO_STOP = 2.0
+_SECONDS_BETWEEN_WAKES = 0.1
 
 
 class Service:
@@ -49,6 +50,9 @@ class Service:
         atexit.register(leave)
         threading.Thread(target=run, name="wick.Service", daemon=True).start()
         try:
+            # Linux may hand a signal to another thread, and Python runs its handler only once this one wakes.
+            while not wait([ended], _SECONDS_BETWEEN_WAKES).done:
+                pass
             ended.result()
         finally:
             atexit.unregister(leave)
