@@ -9,8 +9,8 @@
 **Fix.** All groups are doubted if any server that answers is of a later era than every heir. At first that was all, so silent heirs went unnoticed. Each server now also says
 whether it knows of a later era than its own, which a left-out one has on its disk.
 
-**Left open.** Servers that the earlier recovery could not reach know nothing of it. Doubting every recovery that leaves a silent server out would pause the jobs after the plain loss of one disk.
+Servers that the earlier recovery could not reach know nothing of it, and 0.4.0 left that open. Now every recovery that leaves a silent server out doubts every group. That pauses the jobs after the plain loss of one disk too, but nothing tells the two apart.
 
 **Cost.** A recovery that was cut short after it had told the left-out servers makes a later one from them pause jobs needlessly.
 
-**Test.** `test_going_back_warns_although_the_heir_is_silent` in `tests/system/test_left_out.py`. `test_going_back_to_servers_that_were_never_told_warns` is expected to fail.
+**Test.** `test_going_back_warns_although_the_heir_is_silent` in `tests/system/test_left_out.py`. So is `test_going_back_to_servers_that_were_never_told_warns`.

@@ -172,7 +172,7 @@ TEST(Disks, AGroupThatCannotRecoverSaysWhyAndTheOperatorCanOverrule) {
     EXPECT_CODE(client.get(kGroup, 2s), Code::unavailable);
     EXPECT_NE(rig.node(2).replicas->status(kGroup).waiting_for.find("s3"), std::string::npos);
 
-    EXPECT_TRUE(must(rig.recover({1, 2})).groups[kGroup].whole);
+    EXPECT_FALSE(must(rig.recover({1, 2})).groups[kGroup].whole);
     EXPECT_EQ(must(client.add(kGroup)), 2);
     rig.set_state(3, proto::ServerRecord::GONE);
     rig.add_server();

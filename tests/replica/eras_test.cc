@@ -387,6 +387,8 @@ TEST(Eras, ARecoveryThatIsGivenAgainStillWarnsOfTheLoss) {
     EXPECT_FALSE(plan.groups[kRunGroup].whole);
     EXPECT_EQ(rig.node(1).replicas->era_of_last_loss(kRunGroup), plan.era.number());
 
+    // While it is only silent, it may have had a recovery of its own.
+    rig.set_state(3, proto::ServerRecord::GONE);
     rig.loop().sleep_for(2s);
     EXPECT_TRUE(must(rig.recover(up_to(2))).groups[kRunGroup].whole);
     EXPECT_EQ(rig.node(1).replicas->era_of_last_loss(kRunGroup), plan.era.number());

@@ -39,7 +39,6 @@ class LeftOut(ClusterTest):
         (cluster.dir / "points").unlink(missing_ok=True)
         self.assertIn("they are paused", cluster.text("recover", "s0", "s1", "--yes"))
 
-    @known_bug("servers that nobody has told of a recovery call their groups whole")
     def test_going_back_to_servers_that_were_never_told_warns(self) -> None:
         cluster = self.new_cluster().up(processors=0, workstations=0)
         cluster.run("node", "stop", "s2")

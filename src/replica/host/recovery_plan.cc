@@ -238,6 +238,8 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
     // The servers have gone on from old copies, so their latest entries say nothing of where the loss begins.
     if (!plan.witnesses.empty()) fate = {group, fate.source};
     if (is_superseded) fate = {group, fate.source};
+    // A silent server may be of a later era too.
+    if (!std::ranges::all_of(plan.left_out, &RecoveryPlan::LeftOut::running)) fate.whole = false;
     fate.source.empty() ? plan.era.add_lost_groups(group) : plan.era.add_groups(group);
   }
   if (!plan.era.lost_groups().empty())
