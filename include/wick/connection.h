@@ -69,9 +69,12 @@ class Connection {
   template <typename Body>
   std::invoke_result_t<Body, Client&> run(Body body) {
     std::optional<std::invoke_result_t<Body, Client&>> result;
-    loop_->run([&] { result.emplace(body(*client_)); });
+    run_unless([&](Client& client) { result.emplace(body(client)); }, nullptr);
     return std::move(*result);
   }
+  // The same, with `give_up` and the result as in `BackgroundLoop::run`. A service's handler gets a copy of
+  // the client, whose changes are its instance's.
+  bool run_unless(const std::function<void(Client&)>& body, const std::function<bool()>& give_up);
 
   BackgroundLoop& background() { return *loop_; }
   // Only for use on the loop.

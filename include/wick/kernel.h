@@ -107,6 +107,7 @@ struct Request {
   std::optional<CallId> id;
   std::optional<Capability> pass;  // Says who is calling. Not yet verified either.
   std::optional<Point> point;      // Nor is this.
+  uint64_t attempt = 0;            // The epoch of the job's attempt that the caller says it is part of.
   uint64_t reply_handle = 0;       // The kernel's own.
   // Since then, this machine's clock has kept pace with the caller's. See `Kernel::settle_clock`.
   Instant clock_level_since = {};
@@ -158,6 +159,8 @@ class Resolver {
   virtual void on_beckoned(Address /*from*/, uint64_t /*token*/) {}
   // What calls to the port show as `Request::pass`; null for nothing. It must not block.
   virtual const Capability* pass_for(const Port& /*port*/) const { return nullptr; }
+  // What calls show as `Request::attempt`.
+  virtual uint64_t attempt() const { return 0; }
   // What calls to the port show as `Request::point`. It must not block.
   virtual std::optional<Point> point_for(const Port& /*port*/) const { return std::nullopt; }
   // The reply to a call that showed one point has given another. It must not block.

@@ -13,6 +13,7 @@
 
 namespace wick {
 
+class InstanceFences;
 class Loop;
 class OutputGate;
 
@@ -44,6 +45,8 @@ struct Login {
   uint64_t service_job = 0;
   // Set for all that a processor does on behalf of a sandbox.
   std::shared_ptr<OutputGate> gate = nullptr;
+  // The instances of services that its changes are made for. If null, all that serve through the session.
+  std::shared_ptr<InstanceFences> instances = nullptr;
 };
 
 }  // namespace wick

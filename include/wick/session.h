@@ -26,6 +26,9 @@ struct SessionOptions {
   // Says whose session it is: a login's file pass. Servers refuse calls without one, or once its user is
   // removed.
   std::optional<Capability> pass = std::nullopt;
+  // The epoch of the job's attempt that it is part of, if any. Once that has ended, the queue and users'
+  // services refuse its calls.
+  uint64_t attempt = 0;
   size_t file_cache_bytes = 256 << 20;
   size_t name_cache_bytes = 40 << 20;  // At most; it takes memory only as it fills.
   // For all the unsaved files together; more goes to the servers. Each may also keep the 256 KiB that it is
@@ -60,11 +63,13 @@ class Session {
   NameCache& name_cache() { return *name_cache_; }
   Trails& trails() { return *trails_; }
   FileCache& file_cache() { return *file_cache_; }
+  InstanceFences& instances() { return *instances_; }
 
  private:
   Session() = default;
 
   SessionOptions options_;
+  std::shared_ptr<InstanceFences> instances_;
   std::unique_ptr<Kernel> kernel_;
   std::unique_ptr<Locator> locator_;
   std::shared_ptr<Leases> leases_;

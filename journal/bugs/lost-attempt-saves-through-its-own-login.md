@@ -14,6 +14,6 @@ and so lost an update: the servers skipped the wait for any instance of the same
 A further check found that a job which a service submitted with its own environment passed for that service's retry, by `WICK_SERVICE_JOB`. Neither variable is inherited now.
 It also showed what is still open: the servers keep one report for each port, so a lost attempt's can hide that of a live instance. That took a reload while the lost handler still ran, and showed on 3 to 5 ports of 48.
 
-**Cost.** Such a service needs the run group in order to take its port, as one behind the gateway does. A program that clears its environment, or is linked with an earlier release, is not fenced. Nor are its calls to the queue or to services.
+**Cost.** Such a service needs the run group in order to take its port, as one behind the gateway does. A program that clears its environment, or is linked with an earlier release, is not fenced. Its calls to the queue and to services, and the hidden report, were [mended in 0.5.0](../replacing-an-instance.md).
 
 **Test.** `tests/system/test_own_logins.py`.

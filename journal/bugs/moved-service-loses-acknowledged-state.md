@@ -10,4 +10,4 @@
 
 **Cost.** A move waits for the slowest handler. One that hangs keeps the service down, with an error that says so, until its program is killed.
 
-**Test.** `test_a_newer_instance_waits_for_the_handlers_of_the_older` in `tests/system/test_pool_services.py`. `check_move` in `test_service_handlers.py` required the overlap, and now requires the wait.
+**Since 0.5.0** the wait is bounded, and [a fence](../replacing-an-instance.md) follows it. That entry names the tests.

@@ -118,8 +118,7 @@ void PyConnection::run(const std::function<void(Client&)>& body) {
     state = PyEval_SaveThread();
     return raised;
   };
-  const bool finished =
-      held->background().run([&] { body(held->client()); }, is_main_thread() ? interrupted : nullptr);
+  const bool finished = held->run_unless(body, is_main_thread() ? interrupted : nullptr);
   take_gil(state);
   if (!finished) throw py::error_already_set();
 }

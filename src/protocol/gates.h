@@ -43,6 +43,10 @@ enum class Gate : ProtocolVersion {
   doubts = 5,
   // A counted limit can count processors instead of tasks.
   limits_per_machine = 6,
+  // A change carries the fences of the services' instances that made it, and a successor raises them.
+  fenced_instances = 6,
+  // The run group lists failed jobs by the time of their end.
+  listed_failures = 6,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

@@ -58,6 +58,11 @@ inline constexpr Duration kPortLease = 1500ms;
 inline constexpr Duration kPortRenewalPeriod = 400ms;
 static_assert(kPortRenewalPeriod + kPromise + kCacheLease < usable_part(kPortLease),
               "a port's lease must outlast a change of the locate group's leader");
+// How long a successor waits for the handlers that an earlier instance has started, before it has them
+// fenced.
+inline constexpr Duration kTimeForHandlers = 3s;
+static_assert(kPortLease <= kTimeForHandlers && kTimeForHandlers + kCacheLease + 1s < 5s,
+              "a service that moves must be fenced after its lease, and be reached within 5 s");
 static_assert(2 * kPortLease <= 3s, "a service that has crashed must be replaced well within 3 s");
 
 // Claims

@@ -64,6 +64,15 @@ uint64_t Sample::slots() const {
   return total;
 }
 
+bool Sample::has_just_failed(const proto::JobStatus& job) const {
+  return job.state() == proto::FAILED && job.finished() > time - kFailuresShownFor.count();
+}
+
+uint32_t Sample::failed_jobs() const {
+  const auto count = std::ranges::count_if(jobs, [&](const auto& job) { return has_just_failed(job); });
+  return std::min<uint32_t>(count, kMostFailures);
+}
+
 std::vector<std::string> Sample::troubles() const {
   std::vector<std::string> found;
   note(found, groups, "groups", "without a leader",
@@ -96,6 +105,16 @@ std::vector<std::string> Sample::troubles() const {
       return processor.state() == state ? processor.name() : "";
     });
   }
+  const auto name = [](const proto::JobStatus& job) { return fmt::format("job {}", job.id()); };
+  if (failed_jobs() == kMostFailures) {
+    found.push_back(fmt::format("{} or more jobs failed", kMostFailures));
+  } else {
+    note(found, jobs, "jobs", "failed",
+         [&](const auto& job) { return has_just_failed(job) ? name(job) : ""; });
+  }
+  note(found, jobs, "jobs", "with failed tasks", [&](const proto::JobStatus& job) {
+    return job.finished() == 0 && tasks_in(job, proto::FAILED) > 0 ? name(job) : "";
+  });
   return found;
 }
 

@@ -55,6 +55,11 @@ struct Workstation {
   bool up = false;
 };
 
+// A failed job is a trouble for this long, unless it is retried, skipped or destroyed. A night's must last
+// until the morning.
+inline constexpr Duration kFailuresShownFor = 24h;
+inline constexpr uint32_t kMostFailures = 50;
+
 struct Sample {
   int64_t time = 0;  // Nanoseconds since 1970.
   Figures figures;
@@ -66,8 +71,8 @@ struct Sample {
 
   // From the run service. If that did not answer, these are empty and `queue_error` says why.
   proto::PoolStatus pool;
-  std::vector<proto::JobStatus>
-      jobs;  // The running, the stranded, the unfinished and the rest, each newest first.
+  // The running, the stranded, the unfinished, the latest failures and the rest, each newest first.
+  std::vector<proto::JobStatus> jobs;
   std::map<uint64_t, std::string> users;  // The owners of those jobs, for an administrator.
   uint64_t stranded_jobs = 0;
   std::optional<Error> queue_error;
@@ -75,6 +80,8 @@ struct Sample {
   // An error if the run service answered that the login is no good.
   Result<void> require_login() const;
   uint64_t slots() const;  // Of the processors that are taking work or have some.
+  bool has_just_failed(const proto::JobStatus& job) const;
+  uint32_t failed_jobs() const;  // Those that have just failed, up to `kMostFailures`.
   // What a person should look into, worst first, each in a few words. They may hold users' bytes.
   std::vector<std::string> troubles() const;
 };

@@ -138,12 +138,19 @@ Result<void> Sampler::ask_queue(Sample& sample) {
     sample.stranded_jobs +=
         pool.unfinished_jobs() - std::min<uint64_t>(pool.unfinished_jobs(), listed.size());
   std::ranges::stable_sort(listed, std::greater(), [](const proto::JobStatus& job) {
-    return std::pair(tasks_in(job, proto::RUNNING) > 0, is_stranded(job));
+    return std::tuple(tasks_in(job, proto::RUNNING) > 0, is_stranded(job), tasks_in(job, proto::FAILED) > 0);
   });
   listed.resize(std::min(listed.size(), kMostUnfinished));
-  for (proto::JobStatus& job : WICK_TRY(jobs.list(kMostRecent, false, everyone))) {
+  const auto show = [&](proto::JobStatus& job) {
     if (std::ranges::count(listed, job.id(), &proto::JobStatus::id) == 0) listed.push_back(std::move(job));
+  };
+  // A long job may fail behind any number of newer ones.
+  proto::JobQuery failures;
+  failures.set_latest_failures(true);
+  for (proto::JobStatus& job : WICK_TRY(jobs.list(kMostFailures, failures, everyone))) {
+    if (sample.has_just_failed(job)) show(job);
   }
+  for (proto::JobStatus& job : WICK_TRY(jobs.list(kMostRecent, false, everyone))) show(job);
   std::ranges::sort(*pool.mutable_processors(), {}, [](const proto::ProcessorStatus& processor) {
     return std::pair(processor.name().size(), std::string_view(processor.name()));
   });

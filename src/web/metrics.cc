@@ -111,7 +111,9 @@ std::string metrics_text(const watch::Sample& sample) {
   if (const std::optional<uint64_t> files = sample.files_short_of_third_copy)
     out.add("files_short_of_third_copy", "Files that could not bear two failures.", {}, *files);
   out.add("queue_up", "Whether the run service answers.", {}, int{!sample.queue_error});
-  if (!sample.queue_error) add_pool(out, sample.pool);
+  if (sample.queue_error) return out.text();
+  add_pool(out, sample.pool);
+  out.add("failed_jobs", "Jobs that have failed in the last 24 hours, up to 50.", {}, sample.failed_jobs());
   return out.text();
 }
 

@@ -98,7 +98,7 @@ void check_client(std::string_view input) {
 void check_envelopes(std::string_view input) {
   if (Request request; kernel::decode_request(input, nullptr, request)) {
     const kernel::Encoded again(request.capability, request.operation, request.id, request.message,
-                                request.pass ? &*request.pass : nullptr, request.point);
+                                request.pass ? &*request.pass : nullptr, request.point, request.attempt);
     // The terms are set only as a request is sent.
     WICK_CHECK(again.head().append(again.bulk().view()).substr(kernel::kRequestTermsSize) ==
                input.substr(kernel::kRequestTermsSize));

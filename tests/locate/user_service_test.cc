@@ -83,44 +83,6 @@ TEST_P(UserServices, ACleanMoveIsFollowedWithinOneSecond) {
   });
 }
 
-TEST_P(UserServices, ASuccessorWaitsForAHandlerThroughAStallOfTheServers) {
-  class Endless final : public Service {
-   public:
-    Endless(const Mint& mint, Loop& loop) : Service(mint), loop_(loop) {}
-    uint16_t number() const override { return 0; }
-
-   private:
-    Result<Message> dispatch(Call& /*call*/) override {
-      loop_.sleep_for(1h);
-      return Message();
-    }
-
-    Loop& loop_;
-  };
-  run([&] {
-    uint8_t key = 0;
-    for (const Duration until_stall : {50ms, 200ms, 1000ms}) {
-      for (const Duration stall : {1400ms, 2000ms, 2900ms}) {
-        const Capability target = must(capability(++key));
-        a_.start([&, key, address = cluster_.address()] {
-          const auto session = must(Session::open(a_.loop(), address, {.address = {0, 7000}}));
-          const auto service = must(UserService::open({*session, cluster_.login()}, Secret{key}));
-          Endless endless(service->mint(), a_.loop());
-          std::ignore = service->serve(endless);
-        });
-        EXPECT_CODE(ask(target, "held", 3s), Code::outcome_unknown);
-        start("successor", key, b_);
-        cluster_.loop().sleep_for(until_stall);
-        for (const std::string& name : cluster_.names(Role::server)) cluster_.machine(name).pause();
-        cluster_.loop().sleep_for(stall);
-        for (const std::string& name : cluster_.names(Role::server)) cluster_.machine(name).resume();
-        EXPECT_FALSE(ask(target, "early", 6s)) << until_stall / 1ms << " ms, and then " << stall / 1ms;
-        for (sim::Machine* machine : {&a_, &b_}) machine->kill();
-      }
-    }
-  });
-}
-
 TEST_P(UserServices, AReplacedJobThatStartsBesideItsSuccessorTakesNoCalls) {
   run([&] {
     const Capability target = must(capability(1));

@@ -79,7 +79,8 @@ class Page(ClusterTest):
         script = ("echo '<b>frame {frame}</b> try' $WICK_ATTEMPT; [ {frame} != 11 ] || exit 3;"
                   "until [ -e more ]; do sleep .1; done; echo halfway >&2;"
                   "until [ -e end ]; do sleep .1; done")
-        submit(self.cluster, ODD_NAME, script, "--frames", "10-12", "--retries", 1)
+        job = submit(self.cluster, ODD_NAME, script, "--frames", "10-12", "--retries", 1)
+        self.addCleanup(self.cluster.run, "destroy", job)  # Its failure would stay a trouble.
         self.browser.click("#job-list button", ODD_NAME_SHOWN)
         self.browser.wait_for("#job-name", ODD_NAME_SHOWN)
         self.browser.wait_for("#log", "<b>frame 10</b> try 1")

@@ -99,11 +99,11 @@ class Search(ClusterTest):
 
     def test_work_that_no_processor_can_take_is_a_trouble(self):
         self.open(1280)
-        self.browser.wait_for("#health", "All is well")
+        eventually(lambda: self.browser.text("#health") == "job 1 failed")
         w = wick.connect(self.cluster.dir)
         w.drain("p0")
         job = w.submit(["true"])
         self.browser.wait_for("#health", "1 job that no processor can take")
         w.drain("p0", undo=True)
         job.kill()
-        self.browser.wait_for("#health", "All is well")
+        eventually(lambda: self.browser.text("#health") == "job 1 failed")

@@ -8,16 +8,16 @@ from test_gateway import PYTHON, WithPython
 
 import wick
 
-# The first attempt waits to be told. Each says how its save went.
-SAVE = """
+# The first attempt waits to be told. Each says how its step went.
+STEP = """
 import os, socket, sys, wick
 w, attempt = wick.connect(), os.environ["WICK_ATTEMPT"]
 test = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
 if attempt == "1":
     test.recv(1)
 try:
-    w.save("/result", attempt.encode())
-    test.send(b"saved")
+    exec(sys.argv[2])
+    test.send(b"done")
 except wick.Error as error:
     test.send(error.code.encode())
 """
@@ -30,8 +30,10 @@ def handle(object, rights, operation, payload):
         print("held", flush=True)
         while not os.path.exists("released"):
             time.sleep(0.05)
+    w.save("/software/reloaded", sys.argv[1].encode())
     return sys.argv[1].encode()
-service = wick.Service(wick.connect(), "reloaded.key")
+w = wick.connect()
+service = wick.Service(w, "reloaded.key")
 print(service.capability(), flush=True)
 service.serve(handle)
 """
@@ -49,24 +51,49 @@ class OwnLogins(WithPython):
     def setUp(self):
         self.w = self.enterContext(wick.connect(self.cluster.dir, timeout=60))
 
-    def test_a_lost_attempt_changes_nothing_after_its_retry(self):
+    def take_step_after_the_retry(self, step):
+        """Returns how it went for the lost attempt."""
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         listener.settimeout(120)
         # A program in the name space would stop with its processor's mount.
-        local = ["sh", "-c", 'cp -r wick login.toml /tmp; cd /tmp; exec "$@"', "sh", PYTHON, "-Bc", SAVE]
-        job = self.w.submit([*local, str(listener.getsockname()[1])], "/software", network=True, retries=1,
-                            env={"WICK_LOGIN": "login.toml"})
+        local = ["sh", "-c", 'cp -r wick login.toml /tmp; cd /tmp; exec "$@"', "sh", PYTHON, "-Bc", STEP]
+        job = self.w.submit([*local, str(listener.getsockname()[1]), step], "/software", network=True,
+                            retries=1, env={"WICK_LOGIN": "login.toml"})
         first = self.enterContext(listener.accept()[0])
         first.settimeout(120)
         node = job.tasks()[0].node
         self.cluster.run("fault", "pause", node)
         self.addCleanup(self.cluster.run, "fault", "resume", node)
-        self.enterContext(listener.accept()[0])
-        self.assertEqual((job.wait(120).status, self.w.read("/result")), (0, b"2"))
+        second = self.enterContext(listener.accept()[0])
+        self.assertEqual((job.wait(120).status, second.recv(99)), (0, b"done"))
         first.send(b".")
-        self.assertEqual((first.recv(99), self.w.read("/result")), (b"fenced", b"2"))
+        return first.recv(99)
 
-    def test_a_newer_instance_in_the_same_attempt_waits_for_the_older(self):
+    def test_a_lost_attempt_changes_nothing_after_its_retry(self):
+        outcome = self.take_step_after_the_retry('w.save("/result", attempt.encode())')
+        self.assertEqual((outcome, self.w.read("/result")), (b"fenced", b"2"))
+
+    def test_a_lost_attempt_submits_nothing(self):
+        step = 'w.submit(["true"], "/", name="child" + attempt, paused=True)'
+        outcome = self.take_step_after_the_retry(step)
+        names = [job["name"] for job in self.cluster.json("jobs", "--name", "child")["jobs"]]
+        self.assertEqual((outcome, names), (b"fenced", ["child2"]))
+
+    def test_a_lost_attempt_steers_nothing(self):
+        other = self.w.submit(["true"], paused=True)
+        outcome = self.take_step_after_the_retry(
+            f'job = w.job("{other.capability}"); job.resume() if attempt == "1" else job.pause()')
+        self.assertEqual((outcome, other.status().paused), (b"fenced", True))
+
+    def test_a_lost_attempt_calls_no_service(self):
+        service, calls = wick.Service(self.w, self.cluster.scratch / "called.key"), []
+        threads = self.enterContext(ThreadPoolExecutor())
+        threads.submit(service.serve, lambda *call: calls.append(call[3]) or b"")
+        self.addCleanup(service.stop)
+        outcome = self.take_step_after_the_retry(f'w.call("{service.capability()}", 1, attempt.encode())')
+        self.assertEqual((outcome, calls), (b"fenced", [b"2"]))
+
+    def test_a_newer_instance_in_the_same_attempt_fences_the_older(self):
         script = '"$@" old & until [ -e reload ]; do sleep 0.05; done; "$@" new'
         job = self.w.submit(["sh", "-c", script, "sh", PYTHON, "-Bc", SERVE], "/software", service=True,
                             network=True, env={"WICK_LOGIN": "login.toml"})
@@ -74,19 +101,14 @@ class OwnLogins(WithPython):
         self.addCleanup(job.kill)
         service = eventually(job.logs).split()[0].decode()
         held = threads.submit(self.w.call, service, 1, timeout=120)
-
-        def is_refused():
-            try:
-                self.assertEqual(self.w.call(service, 2, timeout=1), b"old")
-            except (wick.Error, wick.OutcomeUnknown) as error:
-                return "waits for the handlers of its earlier instance" in str(error)
         try:
             eventually(lambda: b"held" in job.logs())
             self.w.mkdir("/software/reload")
-            eventually(is_refused, 60)
+            eventually(lambda: self.w.call(service, 2) == b"new", 60)
         finally:
             self.w.mkdir("/software/released")
-        self.assertEqual([held.result(), self.w.call(service, 2)], [b"old", b"new"])
+        self.assertIn("a newer instance", str(held.exception()))
+        self.assertEqual([self.w.read("/software/reloaded"), self.w.call(service, 2)], [b"new", b"new"])
 
     def test_a_spawned_process_is_no_part_of_its_parents_attempt_or_service(self):
         process = self.w.spawn("p0", ["sh", "-c", '[ -z "$WICK_FENCE$WICK_SERVICE_JOB" ]'], network=True,

@@ -145,26 +145,6 @@ class PoolServices(test_gateway.WithPython):
         with contextlib.suppress(wick.Error):  # Its successor may be slow to start.
             caller.result()
 
-    def test_a_newer_instance_waits_for_the_handlers_of_the_older(self):
-        program = HOLD.replace("drained.key", "moved.key").replace('"go"', '"moved"')
-        old, service = self.start(program)
-        held = self.enterContext(ThreadPoolExecutor()).submit(self.w.call, service, 1, timeout=120)
-        try:
-            eventually(lambda: b"held" in old.logs())
-            self.start(program.replace('os.environ["WICK_NODE"]', '"new"'))
-
-            def is_unanswered(timeout):
-                try:
-                    self.assertNotEqual(self.w.call(service, 2, timeout=timeout), b"new")
-                except (wick.Error, wick.OutcomeUnknown):
-                    return True
-            eventually(lambda: is_unanswered(1))
-            self.assertTrue(is_unanswered(5))
-        finally:
-            self.w.mkdir("/software/moved")
-        self.assertNotEqual(held.result(), b"new")
-        self.assertEqual(self.w.call(service, 2), b"new")
-
     def test_a_default_timeout_for_sockets_does_not_end_it(self):
         job, service = self.start(SLOW)
         self.assertEqual(self.w.call(service, 1), b"0")

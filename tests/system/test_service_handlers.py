@@ -1,14 +1,16 @@
 """How a Python service runs its handlers: their queue, their threads, and the service's end."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from unittest import mock
 
 from cluster import ClusterTest, eventually, known_bug
+from mounts import Mount
 
 import wick
 
@@ -40,6 +42,18 @@ print(service.capability(), flush=True)
 service.serve(handle)
 """
 
+SIGNALS_A_THREAD = """
+import os, signal, sys, threading, wick
+service = wick.Service(wick.connect(), sys.argv[1])
+def handle(object, rights, op, payload):
+    if op:
+        signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+    return b"here"
+signal.signal(signal.SIGTERM, lambda *_: os._exit(7))
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
 
 class Handlers(ClusterTest):
     def setUp(self) -> None:
@@ -65,7 +79,7 @@ class Handlers(ClusterTest):
                 return None
         return eventually(answer)
 
-    def occupy_all_handlers(self, w=None) -> Future:
+    def occupy_all_handlers(self, w=None, then=lambda: None) -> Future:
         """Their calls are in `self.occupants`, and end once `self.go` is set."""
         self.started, self.go = [], threading.Event()
 
@@ -73,6 +87,7 @@ class Handlers(ClusterTest):
             if op:
                 self.started.append(payload)
                 self.go.wait()
+                then()
             return b"old"
         served = self.serve(handle, w)
         self.addCleanup(self.go.set)
@@ -105,21 +120,24 @@ class Handlers(ClusterTest):
         self.assertEqual(self.started[HANDLERS:], [])
 
     def check_move(self, w) -> None:
-        old = self.occupy_all_handlers(w)
+        state, refusals = f"/{self.key.stem}", []
+
+        def save_late() -> None:
+            try:
+                self.w.save(state, b"old")
+            except wick.Error as error:
+                refusals.append(error.code)
+        old = self.occupy_all_handlers(w, save_late)
         waiting = self.threads.submit(self.w.call, self.capability, 1, b"waiting")
         eventually(waiting.running)
         self.w.info(self.capability)
-        self.serve(lambda *call: b"new", w)
-
-        def refusal() -> str:
-            with self.assertRaises((wick.Error, wick.OutcomeUnknown)) as raised:
-                self.w.call(self.capability, 0, timeout=1)
-            return str(raised.exception)
-        eventually(lambda: "waits for the handlers of its earlier instance" in refusal())
+        self.serve(lambda *call: (w or self.w).save(state, b"new") and b"new", w)
+        self.assertEqual([waiting.result(), self.w.call(self.capability, 0)], [b"new", b"new"])
         self.go.set()
-        self.assertEqual(waiting.result(), b"new")
         self.assertEqual([call.result() for call in self.occupants], [b"old"] * HANDLERS)
         self.assertEqual(old.exception().code, "version_conflict")
+        self.assertEqual((refusals, self.w.read(state)), (["fenced"] * HANDLERS, b"new"))
+        self.assertEqual(self.started[HANDLERS:], [])
         self.assertEqual(self.w.call(self.capability, 0), b"new")
 
     def test_a_call_that_waits_for_a_handler_follows_a_move(self) -> None:
@@ -128,7 +146,6 @@ class Handlers(ClusterTest):
     def test_a_newer_instance_on_the_same_connection_takes_over(self) -> None:
         self.check_move(self.connect())
 
-    @known_bug("a handler that was paused goes on after another instance has taken its port")
     def test_a_paused_handler_changes_nothing_after_its_successor(self) -> None:
         def save(*call):
             self.w.save("/state", b"new")
@@ -146,6 +163,38 @@ class Handlers(ClusterTest):
         program.send_signal(signal.SIGCONT)
         program.wait(60)
         self.assertEqual(self.cluster.text("cat", "/state"), "new")
+
+    def test_another_thread_of_the_older_instance_changes_nothing_until_it_has_ended(self) -> None:
+        own = self.connect()
+        old = self.occupy_all_handlers(own)
+        self.serve(lambda *call: b"new")
+        self.assertEqual(self.w.call(self.capability, 0), b"new")
+        with self.assertRaises(wick.Error) as raised:
+            own.mkdir("/beside")
+        self.assertEqual(raised.exception.code, "fenced")
+        self.go.set()
+        self.assertEqual(old.exception().code, "version_conflict")
+        own.mkdir("/beside")
+
+    @known_bug("a workstation's mount knows nothing of the instance that writes through it")
+    def test_a_late_handler_changes_nothing_through_a_workstations_mount(self) -> None:
+        state = self.enterContext(contextlib.closing(Mount(self.cluster, "w0"))).path / "mounted"
+        self.occupy_all_handlers(then=lambda: state.write_text("old"))
+        self.serve(lambda *call: self.w.save("/mounted", b"new") and b"new")
+        self.assertEqual(self.w.call(self.capability, 0), b"new")
+        self.go.set()
+        wait(self.occupants)
+        self.assertEqual(self.w.read("/mounted"), b"new")
+
+    def test_a_signal_that_lands_on_another_thread_is_handled(self) -> None:
+        program = self.enterContext(subprocess.Popen([sys.executable, "-c", SIGNALS_A_THREAD, self.key],
+                                                     env=self.cluster.env, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(program.kill)
+        self.capability = program.stdout.readline().strip()
+        self.first_call()
+        with contextlib.suppress(wick.Error, wick.OutcomeUnknown):
+            self.w.call(self.capability, 1)
+        self.assertEqual(program.wait(60), 7)
 
     def test_the_last_reply_arrives_though_the_program_ends_with_serve(self) -> None:
         with subprocess.Popen([sys.executable, "-c", ENDS_WITH_SERVE, self.key], env=self.cluster.env,

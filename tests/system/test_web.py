@@ -11,6 +11,8 @@ from typing import Any
 from cluster import SOURCE, Cluster, ClusterTest, Word, eventually
 from dashboard import ODD_NAME, ODD_NAME_SHOWN, Dashboard, save, submit
 
+import wick
+
 CAPABILITY = rb"(\w+:){3}\w+"
 GUARDED = ["/metrics", *(f"/api/{view}" for view in ("state", "job", "log", "list", "text", "file"))]
 
@@ -195,6 +197,35 @@ class Serving(WebTest):
 
 class Trouble(WebTest):
     shape = None
+
+    def test_a_long_job_that_fails_behind_many_newer_ones_is_a_trouble_until_it_is_dealt_with(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        web, w = self.serve(cluster), self.enterContext(wick.connect(cluster.dir))
+        long, other = (w.submit(["test", "-e", "mended"], paused=True) for _ in range(2))
+        for _ in range(60):
+            w.submit(["true"], paused=True).kill()
+        self.assertEqual(web.json("state")["troubles"], [])
+        for job in (other, long):
+            job.resume()
+            job.wait(60)
+        eventually(lambda: web.json("state")["troubles"] == [f"job {long.id}, job {other.id} failed"])
+        rows = [(row["id"], row["state"]) for row in web.json("state")["jobs"]]
+        self.assertEqual(rows[:2], [(long.id, "failed"), (other.id, "failed")])
+        self.assertEqual(web.metrics()["wick_failed_jobs"], 2)
+        self.assertIn(f"job {long.id}, job {other.id} failed", cluster.text("top", "--once"))
+        stranger = self.serve(cluster, env={"WICK_LOGIN": cluster.text("user", "add", "stranger")})
+        self.assertEqual(stranger.json("state")["troubles"], [])
+
+        w.mkdir("/mended")
+        long.retry()
+        cluster.run("destroy", other.capability)
+        eventually(lambda: web.json("state")["troubles"] == [] and web.json("state")["unfinished_jobs"] == 0)
+
+    def test_so_is_a_failed_frame_of_a_job_that_goes_on(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        web, w = self.serve(cluster), self.enterContext(wick.connect(cluster.dir))
+        job = w.submit(["sh", "-c", "[ {frame} = 2 ] && sleep 600"], frames="1-2")
+        eventually(lambda: web.json("state")["troubles"] == [f"job {job.id} with failed tasks"])
 
     def test_it_shows_failures_even_without_a_majority_and_then_recovery(self) -> None:
         cluster = self.new_cluster().up(processors=2)

@@ -82,6 +82,7 @@ Result<std::unique_ptr<Session>> open_session(LinuxLoop& loop, const ClientSetti
   WICK_TRY(obey_faults(loop, settings.faults));
   options.address = settings.address;
   options.pass = settings.login.file_pass;
+  if (settings.login.fence) options.attempt = settings.login.fence->epoch;
   options.name_cache_bytes = name_cache_for_this_machine();
   std::unique_ptr<Session> session = WICK_TRY(Session::open(loop, settings.cluster, options));
   if (!settings.folder.path.empty()) share_points(*session, settings.folder);

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "client/connect/connect.h"
+#include "client/names/instance_fences.h"
 
 namespace wick {
 namespace {
@@ -121,6 +122,16 @@ Result<std::unique_ptr<Connection>> Connection::open(std::shared_ptr<const Clien
   connection->client_.emplace(Client{*connection->session_, settings->login, timeout});
   connection->settings_ = std::move(settings);
   return connection;
+}
+
+bool Connection::run_unless(const std::function<void(Client&)>& body, const std::function<bool()>& give_up) {
+  const auto on_loop = [&, handled = InstanceFences::of_this_thread()] {
+    if (!handled) return body(*client_);
+    Client own = *client_;
+    own.login.instances = handled;
+    body(own);
+  };
+  return loop_->run(on_loop, give_up);
 }
 
 const std::string& Connection::node() const { return settings_->node; }

@@ -5,6 +5,7 @@
 #include "client/leases/leases.h"
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
+#include "client/names/instance_fences.h"
 #include "client/names/name_cache.h"
 #include "client/names/trails.h"
 
@@ -19,10 +20,12 @@ std::unique_ptr<Session> Session::open(std::unique_ptr<Kernel> kernel, const Clu
                                        const SessionOptions& options) {
   std::unique_ptr<Session> session(new Session);
   session->options_ = options;
+  session->instances_ = std::make_shared<InstanceFences>();
   session->background_ = std::make_unique<Threads>(kernel->loop());
   session->kernel_ = std::move(kernel);
   session->locator_ = Locator::create(*session->kernel_, cluster);
   if (options.pass) session->locator_->present(*options.pass);
+  session->locator_->present_attempt(options.attempt);
   session->leases_ = std::make_shared<Leases>(*session);
   session->claims_ = std::make_shared<Claims>(*session);
   session->permits_ = Permits::create(*session);

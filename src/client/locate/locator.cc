@@ -120,6 +120,8 @@ class MapLocator final : public Locator, public kernel::ServerList {
   void take_nodes_token() override { token_ |= kMarkOfANode; }
 
   void present(const Capability& pass) override { pass_ = PresentedPass(pass); }
+  void present_attempt(uint64_t epoch) override { attempt_ = epoch; }
+  uint64_t attempt() const override { return attempt_; }
   const Capability* pass_for(const Port& port) const override {
     return port == cluster_.port ? nullptr : pass_.for_port(port, presumed_ ? *presumed_ : *map_);
   }
@@ -352,6 +354,7 @@ class MapLocator final : public Locator, public kernel::ServerList {
   Loop& loop_;
   ClusterAddress cluster_;
   PresentedPass pass_;
+  uint64_t attempt_ = 0;
   int64_t& queries_;
   MapPointer map_ = std::make_shared<proto::ClusterMap>();
   std::vector<Address> addresses_;

@@ -52,6 +52,7 @@ class Locator : public Resolver {
 
   // From now on every call shows this pass, as `SessionOptions::pass` says.
   virtual void present(const Capability& pass) = 0;
+  virtual void present_attempt(uint64_t epoch) = 0;
 
   // Merges a map that came some other way. Servers start from their own settings like this.
   virtual void learn(const proto::ClusterMap& map) = 0;

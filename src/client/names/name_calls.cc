@@ -4,6 +4,7 @@
 #include "client/files/content.h"
 #include "client/leases/output_gate.h"
 #include "client/names/fences.h"
+#include "client/names/instance_fences.h"
 #include "client/names/trails.h"
 #include "protocol/clock_forecast.h"
 #include "protocol/cluster.h"
@@ -160,6 +161,7 @@ proto::ChangeOrigin origin_of(const Client& client) {
   proto::ChangeOrigin origin;
   origin.set_account(sequence_of(client.login.file_pass.object));
   if (client.login.fence) *origin.mutable_fence() = to_wire(*client.login.fence);
+  InstanceFences::of(client).put_in(origin);
   origin.set_claimant(claimant_of(client));
   if (client.claimant) origin.set_command(client.claimant->command());
   return origin;

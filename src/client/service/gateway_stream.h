@@ -8,6 +8,7 @@
 #include "platform/linux/descriptor.h"
 #include "wick/bytes.h"
 #include "wick/linux_loop.h"
+#include "wick/login.h"
 
 namespace wick {
 
@@ -44,8 +45,8 @@ class GatewayStream {
   Descriptor socket_;
 };
 
-// For a program that serves with a login of its own, whose gateway cannot see that its job has lost the port.
+// For a program that serves with a login of its own, whose gateway cannot see what becomes of its port.
 // Does nothing outside a job. Blocks, but not for long.
-void tell_gateway_of_replacement(Loop& loop);
+void tell_gateway(Loop& loop, std::string news, const std::optional<Fence>& instance = std::nullopt);
 
 }  // namespace wick

@@ -1,6 +1,7 @@
 #include "client/service/port_tenure.h"
 
 #include "client/names/fences.h"
+#include "client/service/gateway_stream.h"
 #include "client/service/running_attempts.h"
 #include "protocol/outage.h"
 #include "protocol/retry.h"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kAskAboutPredecessorEvery = 25ms;
 constexpr Duration kReleasePatience = 2s;
+constexpr Duration kFencePatience = 3s;
 constexpr uint64_t kDestroyed = UINT64_MAX;
 
 Result<uint64_t> unless_destroyed(uint64_t generation) {
@@ -20,8 +22,8 @@ Result<uint64_t> unless_destroyed(uint64_t generation) {
 
 }  // namespace
 
-PortTenure::PortTenure(const Client& client, proto::PortProof proof)
-    : client_(client), locate_(client.session.kernel()), renewed_(client.session.loop()) {
+PortTenure::PortTenure(const Client& client, const Port& port, proto::PortProof proof)
+    : client_(client), locate_(client.session.kernel()), port_(port), renewed_(client.session.loop()) {
   *tenure_.mutable_proof() = std::move(proof);
 }
 
@@ -46,6 +48,11 @@ Result<proto::TenureState> PortTenure::enlist() {
 Result<void> PortTenure::take() {
   tenure_.set_epoch(WICK_TRY(enlist()).epoch());
   predecessor_ends_ = client_.session.loop().now() + kPortLease;
+  handlers_end_ = client_.session.loop().now() + kTimeForHandlers;
+  // A predecessor may share this session or job, whose other changes must outlast its fence.
+  InstanceFences::of(client_).add(fence());
+  for_handlers_->add(fence());
+  tell_gateway(client_.session.loop(), "took", fence());
   for (uint64_t first = 0;;) {
     const proto::GenerationPage found = WICK_TRY(page(first, 0));
     for (int index = 0; index < found.objects_size(); ++index) {
@@ -58,6 +65,7 @@ Result<void> PortTenure::take() {
 
 proto::Tenure PortTenure::renewal() const {
   proto::Tenure renewal = tenure_;
+  renewal.set_fenceable(true);
   if (client_.login.fence) {
     renewal.set_fenced_job(client_.login.service_job);
     *renewal.mutable_fence() = to_wire(*client_.login.fence);
@@ -65,17 +73,31 @@ proto::Tenure PortTenure::renewal() const {
   return renewal;
 }
 
+// After a fence, the next renewal finds the predecessors gone.
+bool PortTenure::is_free_to_serve(const proto::TenureState& state) {
+  if (state.predecessors_gone()) return true;
+  const Instant now = client_.session.loop().now();
+  awaits_handlers_ |= state.predecessor_finishing();
+  if (state.predecessor_finishing()) predecessor_ends_ = now + kPortLease;
+  if (state.predecessor_unfenceable()) handlers_end_.reset();
+  if (!state.can_fence()) return now >= predecessor_ends_;
+  if (now < std::min(predecessor_ends_, handlers_end_.value_or(kNever))) return false;
+  awaits_handlers_ = true;
+  std::ignore = locate_.fence_predecessors(client_.login.run_pass, tenure_, {now + kFencePatience});
+  return false;
+}
+
 Error PortTenure::keep() {
   Loop& loop = client_.session.loop();
   while (true) {
     const Instant sent = loop.now();
     const auto state = locate_.renew(client_.login.run_pass, renewal(), {sent + kPortLease});
-    awaits_handlers_ |= state && state->predecessor_finishing();
     // While the servers do not answer, the predecessor cannot say that it is finishing.
-    predecessor_ends_ += std::max<Duration>(loop.now() - sent - (state ? kPortRenewalPeriod : 0s), 0s);
-    if (state && state->predecessor_finishing()) predecessor_ends_ = loop.now() + kPortLease;
-    if (state && (has_served_ || state->predecessors_gone() || loop.now() >= predecessor_ends_)) {
-      has_served_ = true;
+    const Duration stall = std::max<Duration>(loop.now() - sent - (state ? kPortRenewalPeriod : 0s), 0s);
+    predecessor_ends_ += stall;
+    if (handlers_end_) *handlers_end_ += stall;
+    if (state && !has_served_ && is_free_to_serve(*state)) has_served_ = true;
+    if (state && has_served_) {
       generations_to_skip_ = state->generations_to_skip();
       if (ClockStops::of(loop).ran_since(sent)) lease_ends_ = sent + usable_part(kPortLease);
       client_.session.kernel().rely_on_clock(client_.login.run_pass.port, sent, sent + kPortLease);
@@ -98,10 +120,19 @@ void PortTenure::keep_finishing() {
 }
 
 void PortTenure::release() {
-  if (!has_served_) return;
   // A successor that does not hear of this waits the lease out, which is only slower.
-  std::ignore =
-      locate_.release(client_.login.run_pass, tenure_, {client_.session.loop().now() + kReleasePatience});
+  Loop& loop = client_.session.loop();
+  is_released_ =
+      !has_served_ ||
+      locate_.release(client_.login.run_pass, tenure_, {loop.now() + kReleasePatience}).has_value();
+  if (is_released_) tell_gateway(loop, "left", fence());
+}
+
+// A job's mount may send what a handler wrote long afterwards, so a job keeps a fence that may have been
+// raised.
+void PortTenure::take_fence_off() {
+  for_handlers_->remove(fence());
+  if (is_released_ || !has_served_ || !client_.login.gate) InstanceFences::of(client_).remove(fence());
 }
 
 Result<proto::GenerationPage> PortTenure::page(uint64_t first_object, uint32_t limit) {

@@ -2,12 +2,14 @@
 //
 // Registering raises the port's epoch, and from then on the older instance's renewals are refused. So its
 // lease ends within one lease time, and the newer instance waits that long unless it is released sooner. It
-// also waits for as long as the older one says that its handlers are finishing.
+// waits a while longer if the older one says that its handlers are finishing. Unless it has been released, it
+// then has the older one's changes fenced.
 #pragma once
 
 #include <atomic>
 #include <unordered_map>
 
+#include "client/names/instance_fences.h"
 #include "platform/clock_stops.h"
 #include "protocol/locate.wick.h"
 #include "wick/session.h"
@@ -16,7 +18,7 @@ namespace wick {
 
 class PortTenure final : public Generations {
  public:
-  PortTenure(const Client& client, proto::PortProof proof);
+  PortTenure(const Client& client, const Port& port, proto::PortProof proof);
 
   // Registers, and loads the generations. The lease begins once `keep` sees that the predecessor has gone.
   Result<void> take();
@@ -28,6 +30,9 @@ class PortTenure final : public Generations {
   [[noreturn]] void keep_finishing();
   // After `end`: lets a successor start at once.
   void release();
+  // Once no handler runs: the client's changes are its own again.
+  void take_fence_off();
+  const std::shared_ptr<InstanceFences>& for_handlers() const { return for_handlers_; }
 
   // Safe from any system thread.
   bool held() const { return client_.session.loop().now() < lease_ends_.load(); }
@@ -52,15 +57,21 @@ class PortTenure final : public Generations {
  private:
   Result<proto::TenureState> enlist();
   proto::Tenure renewal() const;
+  Fence fence() const { return instance_fence(port_, tenure_.epoch()); }
+  bool is_free_to_serve(const proto::TenureState& state);
   Result<proto::GenerationPage> page(uint64_t first_object, uint32_t limit);
   Result<void> set(uint64_t object, uint64_t from, uint64_t to);
 
   Client client_;
   proto::LocateStub locate_;
+  Port port_;
   proto::Tenure tenure_;
+  std::shared_ptr<InstanceFences> for_handlers_ = std::make_shared<InstanceFences>();
   Instant predecessor_ends_ = kNever;
+  std::optional<Instant> handlers_end_;  // None if they cannot be fenced.
+  bool is_released_ = false;
   bool has_served_ = false;
-  bool awaits_handlers_ = false;  // A predecessor has been heard finishing.
+  bool awaits_handlers_ = false;  // A predecessor has been heard finishing, or is still to be fenced.
   uint64_t generations_to_skip_ = 0;
   std::atomic<Instant> lease_ends_ = Instant::min();
   std::unordered_map<uint64_t, uint64_t> generations_;

@@ -36,7 +36,8 @@ struct Caller {
 // A processor's own pass admits it to no user's service. It puts its job's in the body, which a call to a
 // handler does not otherwise use. An attempt's epoch follows it.
 Result<Caller> caller_of(const Call& call) {
-  if (call.pass && kind_of(call.pass->object) == ObjectKind::file_pass) return Caller{*call.pass};
+  if (call.pass && kind_of(call.pass->object) == ObjectKind::file_pass)
+    return Caller{*call.pass, call.attempt};
   std::string_view body = call.message.body;
   if (call.operation > UINT16_MAX || body.size() < Capability::kWireSize)
     return fail(Code::bad_capability, "the call shows no login of this cluster");
@@ -121,7 +122,7 @@ class LeasedService final : public UserService {
         owner_(client.login.run_pass),
         key_(key),
         mint_(mint_secret),
-        tenure_(client, std::move(proof)),
+        tenure_(client, key.port, std::move(proof)),
         attempts_(client),
         turns_(session_.loop()),
         progress_(session_.loop()) {}
@@ -134,7 +135,12 @@ class LeasedService final : public UserService {
   }
 
   Result<void> serve(Handler handler) override {
-    HandlerService service(session_.loop(), *this, turns_, std::move(handler));
+    HandlerService service(session_.loop(), *this, turns_,
+                           [this, handler = std::move(handler)](auto&&... call) {
+                             InstanceFences::of_this_thread() = tenure_.for_handlers();
+                             const Finally forget([] { InstanceFences::of_this_thread().reset(); });
+                             return handler(call...);
+                           });
     return serve(service);
   }
 
@@ -145,10 +151,11 @@ class LeasedService final : public UserService {
     service.keep_generations_in(&tenure_);
     const Finally detach([&] {
       tenure_.end();
+      tenure_.take_fence_off();
       service.keep_generations_in(nullptr);
     });
     if (Result<void> taken = tenure_.take(); !taken) {
-      if (taken.error().code == Code::version_conflict) tell_gateway_of_replacement(session_.loop());
+      if (taken.error().code == Code::version_conflict) tell_gateway(session_.loop(), "replaced");
       return taken;
     }
     // In a shared kernel the newest listener gets every call, so an instance that is refused must not listen.
@@ -229,7 +236,8 @@ class LeasedService final : public UserService {
       if (--calls_ == 0 && outcome_) progress_.notify_all();
     });
     if (!outcome_ && tenure_.awaits_handlers())
-      return fail(Code::busy, "the service waits for the handlers of its earlier instance to end");
+      return fail(Code::busy,
+                  "the service waits for the handlers of its earlier instance to end or be fenced");
     if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
       return fail(Code::not_here);
     }

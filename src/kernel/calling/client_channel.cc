@@ -59,6 +59,7 @@ bool ClientChannel::on_welcome(std::string_view datagram) {
   if (handshake_->times_sent() != 2) note_round_trip(last_heard() - greeted_at);
   handshake_.reset();
   server_.stamp = accepted->terms.stamp;
+  server_.version = accepted->terms.version;
   server_.idle_life = accepted->terms.idle_life;
   ++endpoint().counters().handshakes;
   on_sign_of_life();

@@ -55,6 +55,7 @@ class ClientChannel final : public ChannelEnd {
   Duration silence() const { return liveness_.silence(); }
   std::optional<uint8_t> other_version() const { return server_.other_version; }
   uint64_t stamp() const { return server_.stamp; }
+  ProtocolVersion version() const { return server_.version; }
   bool has_exchanges() const { return exchanges_.count > 0; }
 
   // Asks the server for a sign of life, and keeps asking for a while.
@@ -89,6 +90,7 @@ class ClientChannel final : public ChannelEnd {
   struct ServerFacts {
     uint64_t stamp = kNotDurable;
     Duration idle_life = Duration::max();
+    ProtocolVersion version = 0;
     std::optional<uint8_t> other_version;
     TimeAtServer last_time_at_server;
     uint64_t answered_packet = 0;  // The newest packet that held a request which has had its reply.

@@ -44,6 +44,8 @@ class Route {
     return lookups_.resolver != nullptr ? lookups_.resolver->pass_for(port_) : nullptr;
   }
 
+  uint64_t attempt() const { return lookups_.resolver != nullptr ? lookups_.resolver->attempt() : 0; }
+
   std::optional<Point> point() const {
     return lookups_.resolver != nullptr ? lookups_.resolver->point_for(port_) : std::nullopt;
   }

@@ -12,6 +12,7 @@ constexpr uint8_t kSuccess = 0;
 constexpr uint8_t kSuccessWithPoint = 255;
 constexpr uint8_t kHasPass = 1;
 constexpr uint8_t kHasPoint = 2;
+constexpr uint8_t kHasAttempt = 4;
 constexpr size_t kMaxErrorText = 4096;
 constexpr uint16_t kEndlessPatience = UINT16_MAX;
 constexpr Duration kGapUnit = 64us;
@@ -35,7 +36,8 @@ bool read_message(Reader& reader, const Bytes* owner, Message& message) {
 }  // namespace
 
 Encoded::Encoded(const Capability& capability, Operation operation, const std::optional<CallId>& id,
-                 const Message& request, const Capability* pass, const std::optional<Point>& point)
+                 const Message& request, const Capability* pass, const std::optional<Point>& point,
+                 uint64_t attempt)
     : bulk_(&request.bulk) {
   Writer out(envelope_.data());
   out.zeros(kRequestTermsSize);
@@ -47,8 +49,10 @@ Encoded::Encoded(const Capability& capability, Operation operation, const std::o
   } else {
     out.number(std::to_underlying(IdKind::none));
   }
-  out.number(static_cast<uint8_t>((pass != nullptr ? kHasPass : 0) | (point ? kHasPoint : 0)));
+  out.number(static_cast<uint8_t>((pass != nullptr ? kHasPass : 0) | (point ? kHasPoint : 0) |
+                                  (attempt != 0 ? kHasAttempt : 0)));
   if (pass != nullptr) pass->write_wire(out.skip(Capability::kWireSize));
+  if (attempt != 0) out.number(attempt);
   finish(out, point, request.body);
 }
 
@@ -109,9 +113,10 @@ Result<RequestTerms> decode_request(std::string_view bytes, const Bytes* owner, 
   const auto shown = reader.number<uint8_t>();
   if ((shown & kHasPass) != 0)
     request.pass = WICK_TRY(Capability::from_wire(reader.bytes(Capability::kWireSize)));
+  if ((shown & kHasAttempt) != 0) request.attempt = reader.number<uint64_t>();
   if ((shown & kHasPoint) != 0) request.point = read_point(reader);
-  if (kind > IdKind::resent || shown > (kHasPass | kHasPoint) ||
-      !read_message(reader, owner, request.message)) {
+  if (kind > IdKind::resent || shown > (kHasPass | kHasPoint | kHasAttempt) ||
+      ((shown & kHasAttempt) != 0 && request.attempt == 0) || !read_message(reader, owner, request.message)) {
     return fail(Code::invalid, "the request is malformed");
   }
   return RequestTerms{patience == kEndlessPatience ? std::nullopt : std::optional<Duration>(patience * 1ms),

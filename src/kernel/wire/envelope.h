@@ -13,6 +13,8 @@ namespace wick::kernel {
 inline constexpr size_t kMaxEnvelopeSize = 192;
 inline constexpr size_t kRequestTermsSize = 3;
 inline constexpr size_t kMaxEncodedSize = kMaxMessageSize + kMaxEnvelopeSize;
+// A server of an earlier version calls a request with an attempt malformed.
+inline constexpr ProtocolVersion kFirstVersionWithAttempts = 6;
 
 // On the wire a stamp is one more than the listener's, and this says that it has no durable replies.
 inline constexpr uint64_t kNotDurable = 0;
@@ -27,7 +29,8 @@ struct TimeAtServer {
 class Encoded {
  public:
   Encoded(const Capability& capability, Operation operation, const std::optional<CallId>& id,
-          const Message& request, const Capability* pass, const std::optional<Point>& point);
+          const Message& request, const Capability* pass, const std::optional<Point>& point,
+          uint64_t attempt);
   Encoded(const Result<Message>& reply, uint64_t stamp, TimeAtServer stay, Duration gap);
 
   // For a request, each time that it is sent: its class, and how long its caller will go on waiting.

@@ -121,6 +121,7 @@ HistoryKeeper::HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job
       ended_(std::make_shared<Signal>(loop)) {
   // No name changes, so an attempt that has been fenced may still do this.
   client_.login.fence.reset();
+  client_.login.instances.reset();
 }
 
 void HistoryKeeper::keep(const Inode& inode) {

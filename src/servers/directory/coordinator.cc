@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/claims/claimant.h"
+#include "protocol/gates.h"
 #include "protocol/revoked_lock.h"
 #include "replica/leases/lease_table.h"
 #include "servers/directory/claims/closed_edits.h"
@@ -116,6 +117,8 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
       *perform.add_steps() = std::move(step);
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
+    if (is_open(Gate::fenced_instances, names_.group().version()))
+      *perform.mutable_instances() = origin.instances();
     *perform.mutable_locks() = origin.locks();
     if (origin.mark() != 0) perform.add_locks(origin.mark());
     *perform.mutable_directories() = origin.directories();

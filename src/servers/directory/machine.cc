@@ -139,6 +139,11 @@ Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryC
 Result<std::string> Machine::perform(Transaction& transaction, const DirectoryCommand::Perform& command,
                                      uint32_t format) {
   WICK_TRY(check_fence(names_.loop(), transaction, command));
+  for (const proto::Fence& instance : command.instances()) {
+    if (is_fenced(transaction, instance))
+      return fail(Code::fenced,
+                  "a newer instance of the service has taken over, so this one may change nothing more");
+  }
   for (const uint64_t lock : command.locks()) WICK_TRY(check_lock(transaction, lock));
   for (const uint64_t id : command.directories()) {
     if (names_.claims().find(id) == nullptr)

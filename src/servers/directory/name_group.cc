@@ -25,7 +25,9 @@ bool NameGroup::pause(int tries, Instant give_up) {
 }
 
 Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const CommitOptions& options) {
-  if (command.perform().has_fence() || command.prepare().has_fence()) WICK_TRY(catalogue_.await_fences(id()));
+  if (command.perform().has_fence() || command.prepare().has_fence() ||
+      !command.perform().instances().empty())
+    WICK_TRY(catalogue_.await_fences(id()));
   command.set_format(kFormat);
   command.set_is_after_recovery(context_.replicas.era() != 0);
   // The command is freed before the wait, while its memory is still in the CPU's cache.

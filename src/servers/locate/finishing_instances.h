@@ -17,31 +17,36 @@ class FinishingInstances {
  public:
   void note(const std::string& port, const proto::Tenure& tenure, Instant now) {
     if (now >= swept_ + kPortLease) {
-      std::erase_if(by_port_, [&](const auto& each) { return each.second.until <= now; });
+      std::erase_if(reports_, [&](const auto& each) { return each.second.until <= now; });
       swept_ = now;
     }
-    by_port_[port] = {tenure.epoch(), tenure.fenced_job(), tenure.fence().SerializeAsString(),
-                      now + kPortLease};
+    reports_[{port, tenure.epoch()}] = {tenure.fenced_job(), tenure.fence().SerializeAsString(),
+                                        tenure.fenceable(), now + kPortLease};
   }
 
-  bool has_before(const std::string& port, const proto::Tenure& tenure, Instant now) const {
-    const auto found = by_port_.find(port);
-    if (found == by_port_.end()) return false;
-    const auto& [epoch, fenced_job, fence, until] = found->second;
-    const bool is_fenced =
-        fenced_job != 0 && fenced_job == tenure.fenced_job() && fence != tenure.fence().SerializeAsString();
-    return epoch < tenure.epoch() && now < until && !is_fenced;
+  // Says whether the instance has any of them to wait for.
+  void describe_those_before(const std::string& port, const proto::Tenure& tenure, Instant now,
+                             proto::TenureState& state) const {
+    const auto end = reports_.lower_bound({port, tenure.epoch()});
+    for (auto each = reports_.lower_bound({port, 0}); each != end; ++each) {
+      const auto& [fenced_job, fence, fenceable, until] = each->second;
+      const bool is_fenced =
+          fenced_job != 0 && fenced_job == tenure.fenced_job() && fence != tenure.fence().SerializeAsString();
+      if (now >= until || is_fenced) continue;
+      state.set_predecessor_finishing(true);
+      if (!fenceable) state.set_predecessor_unfenceable(true);
+    }
   }
 
  private:
   struct Report {
-    uint64_t epoch = 0;
     uint64_t fenced_job = 0;
     std::string fence;
+    bool fenceable = false;
     Instant until;
   };
 
-  std::map<std::string, Report> by_port_;
+  std::map<std::pair<std::string, uint64_t>, Report> reports_;  // By port and epoch.
   Instant swept_;
 };
 

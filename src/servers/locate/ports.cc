@@ -62,6 +62,12 @@ Result<proto::TenureState> tenure_of(View& view, std::string_view port, uint64_t
   return state_of(WICK_TRY(held_at(view, port, epoch)));
 }
 
+Result<void> require_awaited(View& view, std::string_view port, uint64_t epoch) {
+  const auto record = get_record<PortRecord>(view, port_key(port));
+  if (!record || record->epoch() <= epoch || record->gone_through() < epoch) return {};
+  return fail(Code::fenced, "a newer instance of the service has gone on without this one");
+}
+
 proto::GenerationPage generations_of(View& view, std::string_view port, uint64_t first_object,
                                      uint32_t limit) {
   proto::GenerationPage page;

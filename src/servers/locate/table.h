@@ -32,6 +32,8 @@ inline constexpr uint32_t kFormat = 2;
 // Ports.
 Result<proto::PortAddress> address_of(View& view, std::string_view port);
 Result<proto::TenureState> tenure_of(View& view, std::string_view port, uint64_t epoch);
+// `fenced` if a successor no longer waits for that instance.
+Result<void> require_awaited(View& view, std::string_view port, uint64_t epoch);
 proto::GenerationPage generations_of(View& view, std::string_view port, uint64_t first_object,
                                      uint32_t limit);
 bool was_enlisted(View& view, uint64_t account, const Command::Enlist& command);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "client/names/fences.h"
+#include "client/names/instance_fences.h"
 #include "protocol/gates.h"
 #include "protocol/group_counts.h"
 #include "protocol/port_proof.h"
@@ -22,6 +24,7 @@ constexpr uint32_t kGenerationsPerPage = 4096;
 constexpr size_t kMaxNodeName = 255;
 constexpr Duration kRemovalRetryPause = 200ms;
 constexpr Duration kPoolPatience = 5s;
+constexpr Duration kFencePatience = 2s;
 constexpr uint64_t kUsedTicket = UINT64_MAX;  // No pass has this generation.
 
 Result<void> require_admin(const Call& call) {
@@ -157,7 +160,8 @@ Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& 
     return tenure_of(view, port, tenure.epoch());
   }));
   state.set_generations_to_skip(skipped);
-  state.set_predecessor_finishing(finishing_.has_before(port, tenure, context_.loop().now()));
+  state.set_can_fence(is_open(Gate::fenced_instances, group_.version()));
+  finishing_.describe_those_before(port, tenure, context_.loop().now(), state);
   if (!has_moved) return state;
   Command command;
   command.set_format(kFormat);
@@ -169,9 +173,24 @@ Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& 
   return state;
 }
 
-Result<proto::Nothing> TableService::release(Call& call, const proto::Tenure& tenure) {
+Result<proto::Nothing> TableService::fence_predecessors(Call& call, const proto::Tenure& tenure) {
+  const std::string port = WICK_TRY(proven(tenure.proof()));
+  if (!is_open(Gate::fenced_instances, group_.version())) return fail(Code::busy);
+  WICK_TRY(group_.query([&](View& view) { return tenure_of(view, port, tenure.epoch()); }));
+  const Fence fence = instance_fence(WICK_TRY(Port::from_wire(port)), tenure.epoch());
+  WICK_TRY(busy_if_silent(raise_fences(context_.session, context_.keys.server_pass(), {&fence, 1},
+                                       context_.loop().now() + kFencePatience)));
   Command command;
-  command.mutable_release()->set_port(WICK_TRY(proven(tenure.proof())));
+  command.mutable_release()->set_port(port);
+  command.mutable_release()->set_epoch(tenure.epoch() - 1);
+  return commit<proto::Nothing>(call, command);
+}
+
+Result<proto::Nothing> TableService::release(Call& call, const proto::Tenure& tenure) {
+  const std::string port = WICK_TRY(proven(tenure.proof()));
+  WICK_TRY(group_.read([&](View& view) { return require_awaited(view, port, tenure.epoch()); }));
+  Command command;
+  command.mutable_release()->set_port(port);
   command.mutable_release()->set_epoch(tenure.epoch());
   return commit<proto::Nothing>(call, command);
 }

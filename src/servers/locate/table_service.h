@@ -31,6 +31,7 @@ class TableService final : public proto::LocateService {
   Result<proto::PortAddress> look_up(Call& call, const proto::PortQuery& query) override;
   Result<proto::TenureState> enlist(Call& call, const proto::Registration& registration) override;
   Result<proto::TenureState> renew(Call& call, const proto::Tenure& tenure) override;
+  Result<proto::Nothing> fence_predecessors(Call& call, const proto::Tenure& tenure) override;
   Result<proto::Nothing> release(Call& call, const proto::Tenure& tenure) override;
   Result<proto::Nothing> set_generation(Call& call, const proto::GenerationChange& change) override;
   Result<proto::GenerationPage> get_generations(Call& call, const proto::GenerationQuery& query) override;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/leases/passes.h"
+#include "client/names/instance_fences.h"
 #include "client/service/gateway_stream.h"
 #include "protocol/descriptor.h"
 #include "protocol/locate.wick.h"
@@ -38,6 +39,7 @@ Result<std::shared_ptr<Process>> Objects::prepare(const proto::Descriptor& descr
                                                   std::optional<Fence> fence) {
   Order order = WICK_TRY(read_order(descriptor, node_, fence));
   order.login.gate = std::make_shared<OutputGate>(session_);
+  order.login.instances = std::make_shared<InstanceFences>();
   WICK_TRY(add_segments(descriptor, order));
   WICK_TRY(add_gateway(descriptor, order));
   return std::make_shared<Process>(session_, sandboxes_, std::move(order));
@@ -196,7 +198,9 @@ Result<void> Objects::add_gateway(const proto::Descriptor& descriptor, Order& or
   std::vector<Port> callable;
   for (const std::string& service : descriptor.callable())
     callable.push_back(WICK_TRY(Capability::from_wire(service)).port);
-  Client client{session_, {.file_pass = order.login.file_pass, .gate = order.login.gate}};
+  Client client{
+      session_,
+      {.file_pass = order.login.file_pass, .gate = order.login.gate, .instances = order.login.instances}};
   // Services ask the run service about a caller's fence, and that knows only attempts.
   if (order.login.fence && order.login.fence->slot < kFirstSpawnedSlot)
     client.login.fence = order.login.fence;

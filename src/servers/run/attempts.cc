@@ -148,6 +148,13 @@ std::shared_ptr<Placement> Attempts::find(uint64_t epoch) const {
   return found == attempts_.end() ? nullptr : found->second;
 }
 
+Result<void> Attempts::admit_caller(uint64_t epoch) {
+  const std::shared_ptr<Placement> attempt = find(epoch);
+  if (epoch == 0 || (attempt && !attempt->has_ended())) return {};
+  WICK_TRY(journal_.sync());
+  return fail(Code::fenced, "this attempt of the job has ended, so the queue takes no more of its calls");
+}
+
 std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::shared_ptr<Job>& job) {
   const Need need = need_of(*job, record.extra());
   if (record.extra()) backlog_.extras().add_use(job->record.account(), 1);

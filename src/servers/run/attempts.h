@@ -44,6 +44,8 @@ class Attempts {
   uint64_t take_epoch() { return ++last_epoch_; }
 
   std::shared_ptr<Placement> find(uint64_t epoch) const;
+  // For a call that shows this `Request::attempt`: `fenced` if that has ended. It blocks only to refuse.
+  Result<void> admit_caller(uint64_t epoch);
   // Its task becomes `as`. KILLED and SKIPPED give way if it has already succeeded.
   void stop(uint64_t epoch, Progress as);
   // Blocks until the job's processes are at its present generation or have ended. False if the reign ends.

@@ -40,7 +40,7 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
 }  // namespace
 
 Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change,
-                            uint64_t caller) {
+                            uint64_t caller, uint64_t by_attempt) {
   // Anyone may stop a removed user's job, but nothing may set it going.
   if (change.action() != proto::JobChange::KILL && change.action() != proto::JobChange::PAUSE) {
     const Result<void> owner = check_pass(farm.context.session, job->record.run_pass(), ObjectKind::run_pass);
@@ -48,19 +48,20 @@ Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const p
       return fail(Code::denied, fmt::format("job {} cannot be steered: {}", job->id(), kOwnerRemoved));
     WICK_TRY(owner);
     if (job->record.forgotten()) return no_such_job();
+    WICK_TRY(farm.attempts.admit_caller(by_attempt));
   }
   if (change.frames().size() > kMaxFramesText) return frames_too_long();
   stored::Order order;
   order.set_frames(change.frames());
   switch (change.action()) {
     case proto::JobChange::KILL:
-      return farm.steering.kill(job, "killed");
+      return farm.steering.kill(job, "killed", by_attempt);
     case proto::JobChange::SKIP:
       order.set_action(stored::Order::SKIP);
-      return farm.steering.begin(job, order);
+      return farm.steering.begin(job, order, by_attempt);
     case proto::JobChange::RETRY:
     case proto::JobChange::REDO:
-      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change, caller)));
+      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change, caller)), by_attempt);
     case proto::JobChange::PAUSE:
     case proto::JobChange::RESUME:
       job->record.set_paused(change.action() == proto::JobChange::PAUSE);
@@ -77,13 +78,15 @@ Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const p
   return job->tasks.count(proto::WAITING);
 }
 
-Result<void> rush_job(Farm& farm, const Capability& pass, const proto::Rushing& rushing) {
+Result<void> rush_job(Farm& farm, const Call& call, const proto::Rushing& rushing) {
+  const Capability& pass = call.capability;
   if (kind_of(pass.object) != ObjectKind::admin_pass &&
       !WICK_TRY(is_wrangler(farm.journal, sequence_of(pass.object))))
     return fail(Code::denied, "only an administrator or a wrangler can rush a job; see `wick wrangler`");
   const std::shared_ptr<Job> job = WICK_TRY(farm.jobs.find(rushing.job()));
   if (job->finished() && rushing.ahead())
     return fail(Code::invalid, fmt::format("job {} has ended; retry it first", job->id()));
+  WICK_TRY(farm.attempts.admit_caller(call.attempt));
   job->record.set_rushed_at(rushing.ahead() ? static_cast<uint64_t>(farm.journal.time().count()) + 1 : 0);
   job->record.set_preempts(rushing.ahead() && rushing.preempt());
   job->record_changed = true;

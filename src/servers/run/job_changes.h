@@ -7,8 +7,8 @@ namespace wick::run {
 
 // Returns how many tasks it changed.
 Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change,
-                            uint64_t caller);
+                            uint64_t caller, uint64_t by_attempt);
 // `pass` must be an administrator's or a wrangler's.
-Result<void> rush_job(Farm& farm, const Capability& pass, const proto::Rushing& rushing);
+Result<void> rush_job(Farm& farm, const Call& call, const proto::Rushing& rushing);
 
 }  // namespace wick::run

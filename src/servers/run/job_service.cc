@@ -50,6 +50,7 @@ Result<JobService::Subject> JobService::subject(const Call& call) {
   farm->steering.wait_until_settled(*job);
   if (job->record.forgotten()) return no_such_job();
   WICK_TRY(mint().verify(call.capability, job->record.generation()));
+  WICK_TRY(farm->attempts.admit_caller(call.attempt));
   return Subject{std::move(farm), std::move(job)};
 }
 
@@ -58,7 +59,10 @@ Result<std::shared_ptr<Farm>> JobService::farm_for(const Call& call, ObjectKind 
     return fail(Code::denied, pass == ObjectKind::admin_pass ? "this needs an administrator's login"
                                                              : "this needs a login's run pass");
   }
-  return reign_.farm();
+  std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+  // A service that asks about its caller would take the refusal for the answer.
+  if (call.operation != kCheckAttemptCall) WICK_TRY(farm->attempts.admit_caller(call.attempt));
+  return farm;
 }
 
 Result<proto::Info> JobService::info(Call& call) {
@@ -89,7 +93,7 @@ Result<proto::Nothing> JobService::destroy(Call& call) {
       fail(Code::outcome_unknown, "the job is being killed, but has not been destroyed yet");
   const bool kills = !job->finished();
   if (kills) {
-    WICK_TRY(farm->steering.kill(job, "destroyed"));
+    WICK_TRY(farm->steering.kill(job, "destroyed", call.attempt));
     if (!farm->journal.sync()) return interrupted;
     farm->jobs.wait(*job, [&] { return job->finished(); }, context_.loop().now() + kLongestWait);
     if (!job->finished()) return interrupted;
@@ -161,7 +165,7 @@ Result<proto::Nothing> JobService::drain(Call& call, const proto::Draining& drai
 Result<proto::Nothing> JobService::rush(Call& call, const proto::Rushing& rushing) {
   const bool administrator = kind_of(call.object()) == ObjectKind::admin_pass;
   const auto farm = WICK_TRY(farm_for(call, administrator ? ObjectKind::admin_pass : ObjectKind::run_pass));
-  WICK_TRY(rush_job(*farm, call.capability, rushing));
+  WICK_TRY(rush_job(*farm, call, rushing));
   return farm->journal.answer(call, proto::Nothing{});
 }
 
@@ -260,7 +264,7 @@ Result<proto::TaskCount> JobService::change(Call& call, const proto::JobChange& 
   const auto [farm, job] = WICK_TRY(subject(call));
   proto::TaskCount count;
   const uint64_t caller = sequence_of(call.pass.value_or(call.capability).object);
-  count.set_tasks(WICK_TRY(change_job(*farm, job, change, caller)));
+  count.set_tasks(WICK_TRY(change_job(*farm, job, change, caller, call.attempt)));
   count = WICK_TRY(farm->journal.answer(call, count));
   // The call waits, so that the caller's next look also finds the effects on the job's children.
   farm->steering.wait_until_settled(*job);

@@ -1,5 +1,6 @@
 #include "servers/run/job_table.h"
 
+#include "protocol/gates.h"
 #include "protocol/shared_limit.h"
 #include "servers/run/dependencies.h"
 #include "servers/run/keys.h"
@@ -20,6 +21,12 @@ uint64_t weight(const Job& job) { return (16 << 10) + uint64_t{job.tasks.size()}
 
 std::set<uint64_t>& siblings(const Job::Parent& parent) {
   return parent.frame_by_frame ? parent.job->children.frame_by_frame : parent.job->children.whole;
+}
+
+std::array<std::string, 2> failure_keys(const Job& job) {
+  const uint64_t when = ~job.record.finished_at();
+  return {key(Table::failure, job.record.account(), when, job.id()),
+          key(Table::failure, kEveryone, when, job.id())};
 }
 
 }  // namespace
@@ -199,6 +206,7 @@ void JobTable::review(Job& job, Span span) {
 void JobTable::reopen(Job& job) {
   journal_.erase(key(Table::finished, job.id()));
   journal_.erase(key(Table::expiry, job.record.finished_at(), job.id()));
+  for (const std::string& listed : failure_keys(job)) journal_.erase(listed);
   job.record.clear_finished();
   job.record.clear_finished_at();
   job.record_changed = true;
@@ -219,6 +227,10 @@ void JobTable::finish(Job& job) {
   job.descriptor.reset();
   journal_.erase(key(Table::unfinished, job.id()));
   journal_.put(key(Table::expiry, job.record.finished_at(), job.id()));
+  // A leader of an earlier release would never erase these.
+  if (job.state() == proto::FAILED && is_open(Gate::listed_failures, journal_.version())) {
+    for (const std::string& listed : failure_keys(job)) journal_.put(listed);
+  }
 
   count(job.record.account(), &Load::jobs, -1);
   count(job.record.account(), &Load::tasks, -int64_t{job.tasks.size()});
@@ -267,6 +279,9 @@ void JobTable::forget(Job& job) {
     journal_.erase(key(Table::listing, account, ~job.id()));
   journal_.erase(key(Table::expiry, job.record.finished_at(), job.id()));
   journal_.put(key(Table::expiry, 0, job.id()));
+  if (job.state() == proto::FAILED) {
+    for (const std::string& listed : failure_keys(job)) journal_.erase(listed);
+  }
   job.record.set_forgotten(true);
   job.record_changed = true;
   save(job);

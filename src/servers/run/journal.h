@@ -41,6 +41,7 @@ class Journal {
   // It is unlike any that the group has lost, and higher unless a skip was lost too.
   uint64_t reign() const { return reign_ + in_small_steps(skipped_); }
   uint64_t skipped() const { return skipped_; }
+  ProtocolVersion version() const { return group_.version(); }
   // Log time, carried on from the start of the reign.
   Duration time() const { return loop_.now() - time_zero_; }
 

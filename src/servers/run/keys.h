@@ -32,6 +32,7 @@ enum class Table : char {
   withheld = 'g',      // processor, epoch -> Withheld
   wrangler = 'v',      // account -> nothing
   listing = 'u',       // account or kEveryone, the complement of the job -> nothing
+  failure = 'z',       // account or kEveryone, the complement of the log time of its end, job -> nothing
   expiry = 'f',        // log time of its end or 0 if destroyed, job -> nothing
 };
 

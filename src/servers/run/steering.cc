@@ -56,11 +56,11 @@ void Steering::close() {
   ended_.notify_all();
 }
 
-Result<uint32_t> Steering::kill(const std::shared_ptr<Job>& job, std::string why) {
+Result<uint32_t> Steering::kill(const std::shared_ptr<Job>& job, std::string why, uint64_t by_attempt) {
   Order order;
   order.set_action(Order::KILL);
   order.set_why(std::move(why));
-  return begin(job, order);
+  return begin(job, order, by_attempt);
 }
 
 Result<uint32_t> Steering::count(const Job& job, const Job::Parents& parents, const Pass& pass) {
@@ -90,7 +90,7 @@ Span Steering::take_slice(Span& rest, const Pass& pass, const Prerequisites& par
   return slice;
 }
 
-Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& order) {
+Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& order, uint64_t by_attempt) {
   if (!order.frames().empty() && job->chunks().empty()) return fail(Code::invalid, "the job has no frames");
   const Pass pass{order, WICK_TRY(read_frames(loop_, order.frames(), UINT32_MAX))};
   const Job::Parents parents = WICK_TRY(jobs_.find_parents(job->record));
@@ -100,6 +100,7 @@ Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& o
     changed = WICK_TRY(count(*job, parents, pass));
   } while (job->record.has_order());
   if (job->record.forgotten()) return no_such_job();
+  WICK_TRY(attempts_.admit_caller(by_attempt));
   if (changed == 0 && (job->finished() || !changes_needs(order))) return 0;
 
   Span rest = changed == 0 ? Span() : job->tasks.all();

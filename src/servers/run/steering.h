@@ -18,9 +18,10 @@ class Steering {
   void close();
 
   // Returns how many tasks the order changes. Running ones end once their processes have. It may block, but
-  // not once it has staged the order.
-  Result<uint32_t> begin(const std::shared_ptr<Job>& job, const stored::Order& order);
-  Result<uint32_t> kill(const std::shared_ptr<Job>& job, std::string why);
+  // not once it has staged the order. `by_attempt` is the caller's `Request::attempt`.
+  Result<uint32_t> begin(const std::shared_ptr<Job>& job, const stored::Order& order,
+                         uint64_t by_attempt = 0);
+  Result<uint32_t> kill(const std::shared_ptr<Job>& job, std::string why, uint64_t by_attempt = 0);
   // Blocks while an order that has begun may still change what the job shows.
   void wait_until_settled(const Job& job);
 

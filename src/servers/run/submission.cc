@@ -201,6 +201,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   WICK_TRY(check_room(farm, *job));
   if (std::ranges::any_of(parents, [](const Job::Parent& each) { return each.job->record.forgotten(); }))
     return no_such_job();
+  WICK_TRY(farm.attempts.admit_caller(call.attempt));
   farm.jobs.add(job, std::move(process), std::move(parents));
   farm.attempts.dispatch();
   // With a long queue, a waiting job's descriptor is kept only on disk.

@@ -147,6 +147,12 @@ Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& q
                           std::vector<uint64_t>& ids) {
   const bool searching = !query.name().empty() || !query.states().empty();
   const size_t limit = searching ? kMaxJobsPerPage : std::clamp(query.limit(), 1U, kMaxJobsPerPage);
+  if (query.latest_failures()) {
+    WICK_TRY(
+        farm.journal.scan(key(Table::failure, account), key(Table::failure, account + 1), limit,
+                          [&](std::string_view key, std::string_view) { ids.push_back(last_number(key)); }));
+    return 0;
+  }
   const uint64_t newest = query.before() - 1;  // 0 wraps round to the highest.
   const auto is_open = [](int state) { return !has_ended(static_cast<Progress>(state)); };
   if (!query.unfinished() && (query.states().empty() || !std::ranges::all_of(query.states(), is_open))) {
@@ -294,7 +300,7 @@ Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQu
     status.set_capability(job_capability(farm, **job, rights).wire());
     bytes += status.ByteSizeLong();
     if (bytes < kMaxPageBytes && std::cmp_less(page.jobs_size(), query.limit())) continue;
-    page.set_next(id);
+    if (!query.latest_failures()) page.set_next(id);
     break;
   }
   return page;

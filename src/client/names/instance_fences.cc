@@ -1,0 +1,44 @@
+#include "client/names/instance_fences.h"
+
+#include <algorithm>
+
+#include "client/names/fences.h"
+#include "platform/encoding.h"
+
+namespace wick {
+namespace {
+
+constexpr uint32_t kMarkOfAnInstance = uint32_t{1} << 31;
+
+}  // namespace
+
+// A port is a hash, so 95 of its bits tell it from any other.
+Fence instance_fence(const Port& port, uint64_t epoch) {
+  const std::string wire = port.wire();
+  return {get_big_endian<uint64_t>(wire.data()),
+          get_big_endian<uint32_t>(&wire[sizeof(uint64_t)]) | kMarkOfAnInstance, epoch};
+}
+
+bool is_of_instance(const Fence& fence) { return (fence.slot & kMarkOfAnInstance) != 0; }
+
+std::shared_ptr<InstanceFences>& InstanceFences::of_this_thread() {
+  thread_local std::shared_ptr<InstanceFences> handled;
+  return handled;
+}
+
+void InstanceFences::add(const Fence& fence) {
+  uint64_t& epoch = epochs_[{fence.processor, fence.slot}];
+  epoch = std::max(epoch, fence.epoch);
+}
+
+void InstanceFences::remove(const Fence& fence) {
+  const auto found = epochs_.find({fence.processor, fence.slot});
+  if (found != epochs_.end() && found->second == fence.epoch) epochs_.erase(found);
+}
+
+void InstanceFences::put_in(proto::ChangeOrigin& origin) const {
+  for (const auto& [place, epoch] : epochs_)
+    *origin.add_instances() = to_wire({place.first, place.second, epoch});
+}
+
+}  // namespace wick
