@@ -8,6 +8,9 @@ namespace wick::web {
 namespace {
 
 constexpr size_t kMostRequestBytes = 64 << 10;
+// A browser asks again if a connection that it has used was closed, but not if a new one was. A script that
+// is lost so leaves the page blank, and a busy machine may take seconds between connecting and asking.
+constexpr time_t kFirstRequestSeconds = 30;
 
 class BoundedStream final : public httplib::Stream {
  public:
@@ -38,12 +41,20 @@ class BoundedStream final : public httplib::Stream {
 
 }  // namespace
 
+bool BoundedServer::await_request(socket_t socket, time_t seconds) const {
+  pollfd request{socket, POLLIN, 0};
+  for (; seconds > 0 && svr_sock_ != INVALID_SOCKET; --seconds) {
+    if (::poll(&request, 1, 1000) == 1) return true;
+  }
+  return false;
+}
+
 bool BoundedServer::process_and_close_socket(socket_t socket) {
   const Descriptor owned(socket);
-  pollfd request{socket, POLLIN, 0};
   bool open = true;
-  for (size_t left = keep_alive_max_count_; open && left > 0 && svr_sock_ != INVALID_SOCKET; --left) {
-    if (::poll(&request, 1, static_cast<int>(keep_alive_timeout_sec_ * 1000)) != 1) break;
+  for (size_t left = keep_alive_max_count_; open && left > 0; --left) {
+    const bool is_new = left == keep_alive_max_count_;
+    if (!await_request(socket, is_new ? kFirstRequestSeconds : keep_alive_timeout_sec_)) break;
     // Despite its name, this only wraps the socket in the library's stream.
     open = httplib::detail::process_client_socket(
         socket, read_timeout_sec_, read_timeout_usec_, write_timeout_sec_, write_timeout_usec_,

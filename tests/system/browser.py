@@ -76,7 +76,8 @@ class Browser:
         try:
             eventually(lambda: text in self.text(selector), 60)
         except AssertionError:
-            raise AssertionError(f"{selector} shows {self.text(selector)!r}, not {text!r}") from None
+            log = self.send("/se/log", {"type": "browser"})
+            raise AssertionError(f"{selector} shows {self.text(selector)!r}, not {text!r}: {log}") from None
 
     def point(self, selector: str, text: str = "", x: int = 6, y: int = 6, click: bool = False) -> None:
         """Moves the mouse that far into the first such element that holds the text."""

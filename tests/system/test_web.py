@@ -94,6 +94,17 @@ class Serving(WebTest):
             connection.sendall(random.Random(1).randbytes(4000))
         self.assertEqual(self.web.get("/api/state").status, 200)
 
+    def test_a_new_connection_waits_longer_for_its_request_than_a_used_one(self) -> None:
+        request = b"GET /main.js HTTP/1.1\r\nHost: localhost\r\n\r\n"
+        with socket.create_connection((self.web.host, self.web.port), 60) as slow:
+            for _ in range(2):
+                with socket.create_connection((self.web.host, self.web.port), 60) as used:
+                    used.sendall(request)
+                    while used.recv(1 << 16):
+                        pass
+            slow.sendall(request)
+            self.assertEqual(slow.recv(12), b"HTTP/1.1 200")
+
     def test_an_endless_header_is_cut_off(self) -> None:
         with socket.create_connection((self.web.host, self.web.port), 60) as stranger:
             with self.assertRaises(ConnectionError):
