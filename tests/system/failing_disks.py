@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from cluster import BUILD, Cluster, ClusterTest, eventually
+from tables import await_tables, largest_table
 from third_copies import await_third_copies
 
 SERVERS = ("s0", "s1", "s2")
@@ -42,8 +43,8 @@ class FailingDiskTest(ClusterTest):
             (self.tree / f"small{number}").write_bytes(os.urandom(30_000))
         for copy in range(3):
             cluster.run("put", "-r", self.tree, f"/tree{copy}")
-        for store in (cluster.data(name) / "replica/store" for name in SERVERS):
-            eventually(lambda: sum(table.stat().st_size for table in store.glob("*.sst")) > 2 << 20)
+        for name in SERVERS:
+            await_tables(cluster.data(name) / "replica/store")
         await_third_copies(cluster)
         cluster.run("down")
         for name in SERVERS:
@@ -60,7 +61,7 @@ class FailingDiskTest(ClusterTest):
         return self.own.root / f"disk-{name}"
 
     def table(self, name: str) -> Path:
-        return largest(self.disk(name).glob("replica/store/*.sst"))
+        return largest_table(self.disk(name) / "replica/store")
 
     def fail_calls(self, reads: int, others: int) -> None:
         for name in SERVERS:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cluster import Cluster, ClusterTest, eventually
+from tables import await_tables, largest_table
 
 VICTIM = "s1"
 
@@ -80,9 +81,9 @@ class SpoiledDiskTest(ClusterTest):
         cluster.run("down")
         cluster.run("up")
         store = cluster.data(VICTIM) / "replica/store"
-        eventually(lambda: sum(table.stat().st_size for table in store.glob("*.sst")) > 2 << 20)
+        await_tables(store)
         cluster.run("fault", "kill", VICTIM)
-        with open(max(store.glob("*.sst"), key=lambda table: table.stat().st_size), "r+b") as table:
+        with open(largest_table(store), "r+b") as table:
             table.seek(table.seek(0, os.SEEK_END) // 2)
             table.write(b"garbage")
         cluster.run("node", "start", VICTIM)
