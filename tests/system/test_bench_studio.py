@@ -1,5 +1,9 @@
 """The studio benchmark counts what it did, keeps its jobs from staying warm, and cleans up."""
 
+import os
+import subprocess
+import unittest
+
 from cluster import ClusterTest
 
 
@@ -23,6 +27,18 @@ class BenchStudioTest(ClusterTest):
         self.assertEqual(figures["slowest_callers"][0]["took"], figures["call_latency"]["max"])
         self.assertEqual(self.cluster.text("ls", "/"), "")
         self.assertEqual([user["name"] for user in self.cluster.json("user", "list")], ["admin"])
+
+    @unittest.skipUnless(os.geteuid() == 0, "it mounts a folder")
+    def test_the_machines_python_may_have_files_that_do_not_compile(self) -> None:
+        script = "import wsgiref; print(wsgiref.__path__[0])"
+        package = subprocess.check_output(["/usr/bin/python3", "-c", script], text=True).strip()
+        (self.cluster.scratch / "data").mkdir()
+        (self.cluster.scratch / "data/old_grammar.py").write_text('print "hello"\n')
+        wrapper = ["unshare", "--mount", "sh", "-ec", 'mount --bind data "$0"; exec "$@"', package]
+        bench = self.cluster.start("bench", "studio", "--kinds", "python", "--duration", "2s", "--held", 0,
+                                   "--jobs-per-minute", 60, "--calls-per-second", 10, wrapper=wrapper)
+        self.addCleanup(bench.kill)
+        self.assertEqual(bench.wait(180), 0)
 
     def test_bad_options_are_refused(self) -> None:
         for option in (("--kinds", "gcc,nothing"), ("--jobs-per-minute", "1e12"), ("--duration", "0s"),

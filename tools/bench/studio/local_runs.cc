@@ -123,7 +123,7 @@ Result<void> LocalCopy::make_libraries(const Workload& workload) {
   WICK_TRY(make_folder());
   const auto make = [&](size_t index) { return follow(workload.libraries[index]); };
   return naming_packages(on_system_threads(workload.libraries.size(), timing_threads(), make),
-                         "the program that is missing");
+                         "any program that is missing");
 }
 
 Result<void> LocalCopy::copy_libraries(const LocalCopy& other) {

@@ -88,14 +88,14 @@ void plan_render(PlannedJob& job, const Setting& setting) {
 }
 
 // The interpreter finds its standard library beside it. The copies keep their times, on which the compiled
-// modules depend.
+// modules depend. A file that does not compile is no module, and some are there as test data.
 Recipe install_python(Random& /*random*/) {
   return {.script = std::string(kBundle) + R"sh(
 bundle /usr/bin/python3 python/bin/python3 python/lib
 standard=$(/usr/bin/python3 -c 'import os; print(os.path.dirname(os.__file__))')
 tar -c --exclude=test --exclude='config-*' --exclude=sitecustomize.py -C "${standard%/*}" "${standard##*/}" |
   tar -x -C python/lib
-python/bin/python3 -m compileall -q python/lib
+python/bin/python3 -c 'import compileall; compileall.compile_dir("python/lib", quiet=2)'
 )sh"};
 }
 
