@@ -2,12 +2,17 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
+FRESH_SEEDS ?= 200
 
-.PHONY: all configure demo test lint package release clean
+.PHONY: all everything configure demo test lint package release clean
 .NOTPARALLEL:
 
 all: configure
 	cmake --build $(BUILD) --parallel $(JOBS) --target programs
+
+# The tests, examples and benchmarks too.
+everything: configure
+	cmake --build $(BUILD) --parallel $(JOBS)
 
 configure:
 	@scripts/install-packages build
@@ -17,16 +22,14 @@ demo: all
 	@scripts/install-packages demo
 	@PATH="$(abspath $(BUILD)):$$PATH" examples/demo/run "$(abspath $(BUILD))/demo"
 
-test: configure
+test: everything
 	@scripts/install-packages demo test package
 	@scripts/unpack-promtool $(BUILD)
-	cmake --build $(BUILD) --parallel $(JOBS)
-	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
+	scripts/run-tests $(BUILD) --parallel $(JOBS)
 
-lint: configure
+lint: everything
 	@scripts/install-packages lint
-	cmake --build $(BUILD) --parallel $(JOBS)
-	scripts/lint $(BUILD)
+	JOBS=$(JOBS) scripts/lint $(BUILD)
 
 package: configure
 	@scripts/install-packages package
@@ -36,6 +39,7 @@ package: configure
 # The packages of a release are made only once the checks that take too long for every change have passed.
 release: lint
 	WICK_SLOW=1 $(MAKE) test
+	first=$$(date +%s); tests/cluster/sweep $(BUILD)/cluster_test $$first $$((first + $(FRESH_SEEDS) - 1)) $(JOBS)
 	for shape in "--servers 3" "--servers 5 --disks 2"; do \
 	  PATH="$(abspath $(BUILD)):$$PATH" PYTHONPATH="$(abspath $(BUILD))/python" \
 	    python3 tests/promises/check.py "$$(mktemp -d)" --long $$shape || exit; \

@@ -4,6 +4,9 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+# These run in virtual time and have no deadlines, so they give way to the tests that do.
+set(simulated cache cluster directory file replica run)
+
 function(wick_test folder)
   file(GLOB sources CONFIGURE_DEPENDS tests/${folder}/*.cc)
   if(NOT sources)
@@ -14,6 +17,9 @@ function(wick_test folder)
   add_executable(${folder}_test ${sources} ${generated})
   target_include_directories(${folder}_test PRIVATE tests)
   target_link_libraries(${folder}_test ${ARGN} GTest::gmock_main rapidcheck)
+  if(folder IN_LIST simulated)
+    set_property(TARGET ${folder}_test PROPERTY CROSSCOMPILING_EMULATOR chrt --idle 0)
+  endif()
   gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
 endfunction()
 
@@ -67,22 +73,14 @@ foreach(file ${system_tests})
   get_filename_component(module ${file} NAME_WE)
   string(REPLACE "test_" "system." name ${module})
   add_test(NAME ${name} COMMAND ${python} -m unittest -v ${module} WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/tests/system)
-  set_tests_properties(${name} PROPERTIES TIMEOUT 600 PROCESSORS 2 LABELS system
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600 COST 60 LABELS system
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
-set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
-set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 33 faults in turn.
+set_tests_properties(system.promises PROPERTIES TIMEOUT 1200) # It applies 33 faults in turn.
 if(WICK_SANITIZE)
   set_tests_properties(system.random_recoveries PROPERTIES TIMEOUT 1800) # The sanitizers slow its restarts sevenfold.
 endif()
-# These hold a lease of 0.2 s or time their commands, so they get a quiet machine.
-set_tests_properties(system.late_replies system.timeouts PROPERTIES PROCESSORS 16)
-# These mostly wait, so they start first.
-set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
-                     system.salvage system.salvage_names system.old_disks system.new_addresses system.twins
-                     system.recovered_founder system.random_recoveries system.cut_commands
-                     system.salvage_links system.replicas system.shared_machines system.settings_that_differ
-                     PROPERTIES COST 100)
+include(cmake/test_costs.cmake)
 
 file(GLOB demo_project examples/demo/project/*.cc)
 add_library(demo_project OBJECT ${demo_project})
