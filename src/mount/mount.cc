@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "client/leases/leases.h"
-#include "mount/drafts/settlement.h"
 #include "mount/fuse/dispatcher.h"
+#include "mount/outputs/settlement.h"
 
 namespace wick {
 namespace {
@@ -34,7 +34,7 @@ class FuseMount final : public Mount {
       tree.behind.habits().begin(command, caches_->profiles,
                                  std::bind_front(&mount::DeclaredOutputs::may_cover, &tree.outputs));
     tree.inputs.start(std::move(command));
-    return tree.stamps.sees_every_look() ? "" : tree.index.file_for_job();
+    return tree.index.file_for_job();
   }
 
   void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) override {
@@ -42,7 +42,6 @@ class FuseMount final : public Mount {
     tree.outputs.declare(outputs, mounts);
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
-    tree.output_updates.begin();
     if (isolated) tree.drafts.isolate(tree.behind);
   }
 
@@ -53,26 +52,14 @@ class FuseMount final : public Mount {
   }
 
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
-    mount::Tree& tree = dispatcher_->tree;
-    tree.coming_outputs.stop_waiting();
-    SettledFiles files = mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
-      if (!verdict(held)) return false;
-      const Result<void> guarded = tree.output_updates.guard();
-      if (!guarded) tree.drafts.failures().note(guarded.error());
-      return guarded.has_value();
-    });
-    tree.output_intents.end();
-    return files;
+    return mount::Settlement(dispatcher_->tree).run(command_succeeded, verdict);
   }
-
-  void before_signal(int signal) override { dispatcher_->tree.cut_pipelines.before_signal(signal); }
 
   // The releases that Linux has queued are judged first, since those files were closed in time.
   void stop() override {
     connection_->drain();
     dispatcher_->threads.spawn([this] { dispatcher_->tree.drafts.stop(); });
   }
-  void give_up_waiting() override { dispatcher_->tree.output_updates.give_up_waiting(); }
   void disconnect() override { connection_->end(); }
   bool was_written() const override { return written_; }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }

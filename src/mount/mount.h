@@ -61,12 +61,8 @@ class Mount {
   // the history. After a command that succeeded it also waits for other changes, and then publishes the
   // declared outputs if `verdict` agrees.
   virtual SettledFiles settle(bool command_succeeded, const Verdict& verdict) = 0;
-  // For a job that is about to get this signal. Blocks briefly.
-  virtual void before_signal(int signal) = 0;
   // Publishes only logs from now on. For a job that is being killed. Never blocks.
   virtual void stop() = 0;
-  // Makes `settle` fail instead of waiting for another's lock. Never blocks.
-  virtual void give_up_waiting() = 0;
   // Fails every call that a process waits for or makes from now on. The drafts remain.
   virtual void disconnect() = 0;
   // Whether any file has been made or written through it.

@@ -39,15 +39,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       drafts(client, processes, connection, inodes, publisher, kernel_turns, outputs, options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
-  drafts.on_changed = [this](Inode& inode) {
-    output_intents.note_write(inode);
-    if (!outputs.empty()) stamps.note_change({inode.parent, inode.entry.name});
-    tell_followers(*this, inode);
-  };
-  committer.before_change = [this] { output_intents.catch_up(); };
-  committer.await_outputs = std::bind_front(&ComingOutputs::await, &coming_outputs);
-  committer.on_entry = std::bind_front(&OutdatedReads::note_entry, &outdated_reads);
-  publisher.describe_output = std::bind_front(&OutputIntents::describe, &output_intents);
+  drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
 }

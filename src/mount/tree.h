@@ -4,21 +4,10 @@
 
 #include "client/claims/name_reserver.h"
 #include "mount/behind/behind.h"
-#include "mount/drafts/brackets.h"
-#include "mount/drafts/coming_outputs.h"
-#include "mount/drafts/cut_pipelines.h"
 #include "mount/drafts/drafts.h"
-#include "mount/drafts/dropped_outputs.h"
-#include "mount/drafts/moved_inputs.h"
 #include "mount/drafts/occupied_directories.h"
 #include "mount/drafts/open_changes.h"
-#include "mount/drafts/outdated_reads.h"
-#include "mount/drafts/output_claims.h"
-#include "mount/drafts/output_intents.h"
-#include "mount/drafts/output_times.h"
-#include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
-#include "mount/drafts/stamps.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
@@ -28,6 +17,9 @@
 #include "mount/fuse/retries.h"
 #include "mount/locks/locks.h"
 #include "mount/mount.h"
+#include "mount/outputs/dropped_outputs.h"
+#include "mount/outputs/moved_inputs.h"
+#include "mount/outputs/output_times.h"
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
 #include "mount/prefetch/playback.h"
@@ -68,17 +60,8 @@ struct Tree {
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};
-  CutPipelines cut_pipelines{*this};
-  OutdatedReads outdated_reads{*this};
-  Stamps stamps{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
-  OutputLooks output_looks{*this, loop};
-  ComingOutputs coming_outputs{*this, loop};
-  OutputIntents output_intents{*this, loop};
-  Brackets brackets{*this};
-  OutputClaims output_claims{*this, loop};  // Its recalls use the brackets, so it goes first.
-  OutputUpdates output_updates{*this};
   MovedInputs moved_inputs{*this};
 };
 

@@ -40,9 +40,7 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
     return process::JobMount{std::move(served),
                              [mount] { return mount->lets_output_pass(); },
                              std::bind_front(&Mount::settle, mount),
-                             std::bind_front(&Mount::before_signal, mount),
                              [mount] { mount->stop(); },
-                             [mount] { mount->give_up_waiting(); },
                              [mount] { mount->disconnect(); },
                              [mount](const proto::Plan& plan) {
                                mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),

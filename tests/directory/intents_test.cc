@@ -36,6 +36,14 @@ Leased<std::optional<Entry>> look(const Client& client) {
   return must(client.session.name_cache().lookup(client, client.login.root, "out"));
 }
 
+// What a mount of release 0.4.0 is told with the entry.
+proto::FetchReply fetch(const Client& client) {
+  proto::FetchRequest request;
+  request.set_name("out");
+  return must(proto::DirectoryCacheStub(client.session.kernel())
+                  .fetch(client.login.root, request, {client.deadline()}));
+}
+
 bool is_coming(const Client& client, uint64_t lock) {
   proto::AwaitRequest request;
   request.set_name("out");
@@ -78,7 +86,8 @@ TEST(Intents, AnyOtherLaterChangeRefusesTheWriteEvenAfterAFailover) {
 TEST(Intents, EveryLookupHearsOfTheLocksAlthoughTheNameWasCached) {
   with_names([](SimCluster& cluster, NameSpace&) {
     const Client reader = cluster.client();
-    EXPECT_TRUE(look(reader).coming.empty());
+    EXPECT_GT(look(reader).fresh_until, cluster.loop().now());
+    EXPECT_TRUE(fetch(reader).coming().empty());
     cluster.on("w0", [&](Client& client) {
       Writer task(client);
       EXPECT_CODE(task.write(std::vector<uint64_t>(kMostLockDigests + 2, 7)), Code::too_large);
@@ -86,9 +95,10 @@ TEST(Intents, EveryLookupHearsOfTheLocksAlthoughTheNameWasCached) {
       task.intent.abandon();
     });
     for (int turn = 0; turn < 2; ++turn) {
-      const auto coming = look(reader).coming;
+      EXPECT_LE(look(reader).fresh_until, cluster.loop().now());
+      const auto coming = fetch(reader).coming();
       ASSERT_EQ(coming.size(), 1);
-      EXPECT_THAT(coming.front().locks, testing::ElementsAre(7, 9));
+      EXPECT_THAT(coming[0].locks(), testing::ElementsAre(7, 9));
     }
   });
 }

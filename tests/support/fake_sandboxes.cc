@@ -77,7 +77,6 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   }
   void terminate() override { signal(SIGTERM); }
   void kill() override { signal(kKilledStatus - kSignalStatus); }
-  void give_up_waiting() override {}
 
  private:
   const proto::Plan& plan() const override { return plan_; }

@@ -47,7 +47,6 @@ void FileLock::take_new_claim() {
 }
 
 void FileLock::lose() {
-  ++recalls_;
   granted_ = {};
   client_.claimant->use_lock(claim_->id(), false);
   changed_.notify_all();
@@ -258,7 +257,6 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
   const auto give_back = [&] {
     is_memory |= whole_ && in_use();
     wanted_elsewhere_ = true;
-    ++recalls_;
     recalled_through_ = std::max(recalled_through_, request.ticket());
     if (!(whole_ && in_use())) granted_.limit_to(held());
     return !granted_.obstacle_to(LockRange::from_wire(request.wanted()));

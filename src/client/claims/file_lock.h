@@ -63,8 +63,6 @@ class FileLock {
   bool in_use() const { return !owners_.empty(); }
   uint64_t serial() const { return serial_; }
   Kind kind() const { return kind_; }
-  // While this count stays the same, no other claimant has had what this one was granted.
-  uint64_t recalls() const { return recalls_; }
 
   // For a file that the owners share as memory, which no other machine can see. From now on the claimant has
   // all of the file to itself while any of them has a lock, and so has one copy among its owners. A claimant
@@ -107,7 +105,6 @@ class FileLock {
   // The lock has been recalled since the last grant, so ranges that no owner holds are given back.
   bool wanted_elsewhere_ = false;
   uint64_t recalled_through_ = 0;  // A grant with this ticket or an earlier one has been given back.
-  uint64_t recalls_ = 0;
   uint64_t requests_ = 0;
   std::set<uint64_t> asking_;  // The numbers of the requests on their way.
   Signal changed_;

@@ -61,8 +61,7 @@ class LeasedNames final : public NameCache, public LeasedCache {
     std::optional<Entry> entry;
     int64_t modified = 0;
     Leased<std::vector<Entry>> page = {};  // Only for a listing.
-    std::vector<ComingOutput> coming = {};
-    bool lacks_page = false;  // The mirror that was to supply it has gone meanwhile.
+    bool lacks_page = false;               // The mirror that was to supply it has gone meanwhile.
     bool passed_own_claims = false;
   };
   // A page that one thread is fetching, and that others may share.

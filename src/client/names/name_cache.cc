@@ -104,7 +104,7 @@ Result<Leased<Answer>> LeasedNames::lookup(const Client& client, const Capabilit
   if (!fetched && fetched.error().code == Code::not_found) return Leased<Answer>{};
   if (!fetched) return fail(std::move(fetched).error());
   return peek<Answer>(directory, read_name(name), session_.loop().now())
-      .value_or(Leased<Answer>{std::move(fetched->entry), {}, std::move(fetched->coming)});
+      .value_or(Leased<Answer>{std::move(fetched->entry), {}});
 }
 
 Result<Leased<int64_t>> LeasedNames::directory_time(const Client& client, const Capability& directory) {
@@ -267,8 +267,6 @@ Result<LeasedNames::Fetched> LeasedNames::fetch(const Client& client, const Capa
   Fetched fetched{.modified = asked.modified(),
                   .lacks_page = !asked.has_page(),
                   .passed_own_claims = reply.passed_own_claims()};
-  for (const proto::FetchReply::Coming& each : reply.coming())
-    fetched.coming.push_back({each.name(), {each.locks().begin(), each.locks().end()}, each.claimant_mark()});
   for (const auto* entries : {&asked.found(), &asked.entries()}) {
     for (const proto::NameEntry& entry : *entries) {
       if (entry.name() == request.name())

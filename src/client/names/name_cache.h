@@ -23,20 +23,12 @@ class LeaseRequest;
 
 class CachedDirectory;
 
-// A name that a running task has written as a declared output, under the locks with these digests.
-struct ComingOutput {
-  std::string name;
-  std::vector<uint64_t> locks;
-  uint64_t claimant_mark = 0;
-};
-
 // An answer, which its user may reuse until `fresh_until` unless a `NameWatcher` is told otherwise first.
 // That time has already passed if the answer could not be leased.
 template <typename T>
 struct Leased {
   T value;
   Instant fresh_until;
-  std::vector<ComingOutput> coming = {};  // Those that the answer lacks, which keep it from being leased.
 };
 
 class NameWatcher {

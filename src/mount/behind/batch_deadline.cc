@@ -1,7 +1,7 @@
 #include "mount/behind/batch_deadline.h"
 
 #include "client/claims/claimant.h"
-#include "mount/drafts/patience.h"
+#include "mount/outputs/patience.h"
 
 namespace wick::mount {
 namespace {

@@ -260,7 +260,6 @@ void ClaimedDirectories::give_back(const ClaimedRef& directory) {
   directory->state = State::returning;
   note_refusal(directory->object());
   hooks_.commit(*directory);
-  if (directory->before_return) directory->before_return();
   directory->reservations.hand_to_servers(client_, directory->capability, directory->claim->id());
   // This comes after the reservations, because a pending version uses its name's reservation.
   hooks_.uncover_closes(directory->capability);

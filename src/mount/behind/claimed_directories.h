@@ -58,7 +58,6 @@ struct ClaimedDirectory {
   uint64_t last_batch = 0;  // The last batch that changes it.
   Instant last_changed;
   std::unique_ptr<Claim> claim;
-  std::function<void()> before_return;  // Runs once its changes are committed, and may block.
 };
 
 struct WantedClaim {

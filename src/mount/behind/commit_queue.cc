@@ -289,7 +289,6 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   WICK_TRY(retry(
       {tree_.loop, kUploadPause}, [&] { return uploads_.finish(drafts); },
       [this](const Error& error) { return is_outage(error) && tree_.loop.now() < deadline_.get(); }));
-  if (!batch.has_outputs) tree_.output_intents.catch_up();
   std::map<const Inode*, NameChange> changes;
   for (const InodeRef& inode : drafts)
     changes.emplace(inode.get(), WICK_TRY(tree_.publisher.change_for(*inode)));

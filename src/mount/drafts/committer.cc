@@ -32,7 +32,6 @@ void Committer::check_clock() {
 
 template <typename Send>
 auto Committer::send(std::initializer_list<Capability> directories, Send send) -> decltype(send()) {
-  before_change();
   const Semaphore::Held changing = begin_change();
   auto result = send();
   if (!result && result.error().code == Code::outcome_unknown) {
@@ -141,8 +140,6 @@ Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, con
     const auto lookup = lookups_.insert(lookups_.end(), {directory.object, name});
     const Finally ended([&] { lookups_.erase(lookup); });
     auto found = client_.session.name_cache().lookup(reader, directory, name);
-    if (found && !found->coming.empty() && WICK_TRY(await_outputs(directory, found->coming))) continue;
-    if (found && found->value) on_entry(directory, *found->value, !found->coming.empty());
     // The older version would get an inode of its own, whose writers would conflict with this mount's save.
     const bool overtaken = found && (found->value ? found->value->version : 0) < lookup->saved_meanwhile;
     if (!overtaken && !claimed_.includes(directory.object)) return found;

@@ -31,7 +31,6 @@ class Committer {
   Result<std::unique_ptr<Reservation>> reserve(const Target& target,
                                                std::function<void()> on_recall = nullptr);
   std::unique_ptr<PendingVersion> pending_version(const Target& target, std::function<void()> on_recall) {
-    before_change();
     claimed_names_.give_back_soon(target.start, target.names.front());
     return std::make_unique<PendingVersion>(client_, target, std::move(on_recall));
   }
@@ -62,12 +61,6 @@ class Committer {
   Result<std::optional<Entry>> current(const Target& target);
   // A draft has become this entry, so no lookup that is under way may give an older one.
   void note_saved(const Capability& directory, const Entry& entry);
-
-  // These two may block. The second says whether an answer that lacks those outputs must be fetched again.
-  std::function<void()> before_change = [] {};
-  std::function<Result<bool>(const Capability&, std::span<const ComingOutput>)> await_outputs =
-      [](const auto&, auto) { return false; };
-  std::function<void(const Capability&, const Entry&, bool is_outdated)> on_entry = [](const auto&...) {};
 
  private:
   struct Lookup {

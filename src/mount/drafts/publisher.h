@@ -44,7 +44,6 @@ class Publisher {
   // Uploads them all, and then names them in one step. Appends are added to
   // versions that others have saved meanwhile, unless they replace only one.
   Result<void> publish_together(std::span<const InodeRef> inodes);
-  Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
 
   // Gives a draft that is about to take an older version's place this time, unless its program chose one.
   // Otherwise what was built from the older version since the last write would look up to date.
@@ -60,9 +59,9 @@ class Publisher {
 
   // Called once a draft has been saved, before Linux is made to drop its name. It must not block.
   std::function<void(Inode&)> on_saved = [](Inode&) {};
-  std::function<OutputWrite(const Inode&)> describe_output = [](const Inode&) { return OutputWrite(); };
 
  private:
+  Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
   Result<void> resolve_unheard(Inode& inode);

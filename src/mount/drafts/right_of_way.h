@@ -5,7 +5,7 @@
 #pragma once
 
 #include "client/claims/name_claim.h"
-#include "mount/drafts/patience.h"
+#include "mount/outputs/patience.h"
 #include "wick/names.h"
 
 namespace wick::mount {

@@ -15,13 +15,13 @@
 #include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/name_changes.h"
 #include "mount/fuse/open_files.h"
-#include "mount/fuse/output_guard.h"
 #include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
 #include "mount/fuse/revoked_folders.h"
 #include "mount/locks/confirmation.h"
 #include "mount/locks/refresh.h"
+#include "mount/outputs/output_guard.h"
 #include "protocol/saving.h"
 
 namespace wick::mount {
@@ -147,18 +147,11 @@ void start_on_path(fuse_req_t raw, Operation&& operation, Arguments&&... argumen
 void add_place(Tree& /*tree*/, std::vector<Place>& /*places*/, const auto& /*other*/) {}
 void add_place(Tree& tree, std::vector<Place>& places, const Place& place) {
   tree.output_times.note_change(places.emplace_back(place));
-  tree.stamps.note_change(place);
 }
 // A file that is only opened for writing, or given a mode, is still one of the job's sources.
 void add_place(Tree& tree, std::vector<Place>& places, const InodeRef& inode) {
   places.push_back({inode->parent, inode->entry.name});
   if (inode->parent && has_new_bytes(*inode)) tree.output_times.note_change(places.back());
-}
-
-void note_changer(Tree& /*tree*/, pid_t /*thread*/, const auto& /*other*/) {}
-void note_changer(Tree& tree, pid_t thread, const Place& place) { tree.stamps.may_change(place, thread); }
-void note_changer(Tree& tree, pid_t thread, const InodeRef& inode) {
-  if (!tree.outputs.empty()) tree.stamps.may_change({inode->parent, inode->entry.name}, thread);
 }
 
 Result<void> settle_file(Tree& tree, const auto& first, const auto&... /*rest*/) {
@@ -183,7 +176,6 @@ void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... argument
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
     if (!tree.locks.admits_change(request.thread())) return request.refuse(EIO);
-    (note_changer(tree, request.thread(), rest), ...);
     const auto attempt = [&]() -> Result<void> {
       WICK_TRY(before_change(tree, rest...));
       return operation(tree, request, rest...);
@@ -229,13 +221,6 @@ void on_init(void* /*owner*/, fuse_conn_info* connection) {
   connection->time_gran = 1;
 }
 
-// Linux then looks the name up again.
-bool refuses_preview(fuse_req_t raw, fuse_ino_t id) {
-  const bool is_preview = dispatcher(raw).tree.coming_outputs.end_preview(*inode_at(raw, id));
-  if (is_preview) fuse_reply_err(raw, ESTALE);
-  return is_preview;
-}
-
 // A size is checked before anything else is done, so that its refusal changes nothing.
 bool refuses_size(fuse_req_t raw, uint64_t size) {
   if (size > files::kMaxFileSize) fuse_reply_err(raw, EFBIG);
@@ -244,15 +229,10 @@ bool refuses_size(fuse_req_t raw, uint64_t size) {
 
 void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
   if (dispatcher(raw).tree.kernel_turns.takes_change(raw, id, *values, which)) return;
-  if (refuses_preview(raw, id)) return;
   if ((which & FUSE_SET_ATTR_SIZE) != 0 && refuses_size(raw, values->st_size)) return;
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
-    if ((which & FUSE_SET_ATTR_MTIME) != 0 && !tree.outputs.empty()) {
-      tree.stamps.note_change({inode->parent, inode->entry.name});
-      WICK_TRY(before_change(tree, inode));
-    }
     if ((which & FUSE_SET_ATTR_SIZE) == 0) {
       const InodeRef owner = owner_of_attributes(tree, inode);
       const Finally tell([&] {
@@ -323,10 +303,7 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     // The release must be queued by the time that `close` returns.
     if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.
-    if (access != Access::read && inode->unpublished()) {
-      std::ignore = before_change(tree, inode);
-      tree.output_intents.before_close(*inode);
-    }
+    if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     return outcome_of_save(tree.locks.flush(*inode, owner, [&] {
       if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
       tree.locks.note_close(inode, request.thread());
@@ -386,7 +363,6 @@ LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
 
 void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
   const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) {
-    tree.stamps.locked(*inode);
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));
@@ -431,7 +407,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     const auto describe = [by_handle = file != nullptr,
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-      WICK_TRY(tree.output_looks.described(*inode, by_handle));
       if (writes) return get_attributes(tree, request, inode);
       if (by_handle) note_size_asker(*inode, request.thread());
       catch_up(tree, *inode);
@@ -469,7 +444,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                  flags);
   };
   on.link = [](fuse_req_t raw, Id id, Id parent, const char* name) {
-    if (refuses_preview(raw, id)) return;
     dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     // The first name keeps its bytes, so it is no argument of the change.
     const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request, const Place& place) {
@@ -510,7 +484,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
 void add_file_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.open = [](fuse_req_t raw, Id id, fuse_file_info* file) {
-    if (refuses_preview(raw, id)) return;
     const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
     if ((file->flags & O_ACCMODE) != O_WRONLY)
       dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));

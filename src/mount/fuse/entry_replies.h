@@ -3,10 +3,10 @@
 // Every reply that gives Linux a name goes through here, so each is counted as a lookup of its inode.
 #pragma once
 
-#include "mount/drafts/declared_outputs.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/twins.h"
+#include "mount/outputs/declared_outputs.h"
 
 namespace wick::mount {
 

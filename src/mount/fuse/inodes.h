@@ -100,9 +100,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool mode_set = false;                        // A program has set its draft's mode.
   bool time_set = false;                        // A program has set its draft's time, and not written since.
   bool only_touched = false;                    // The time that was last set was the present one.
-  bool emptied = false;     // Its draft equals no saved file, and has been let go with the last handle.
-  bool is_preview = false;  // See drafts/coming_outputs.h.
-  InodeRef follows;  // A draft that cannot be saved now, and whose bytes this inode's readers are given.
+  bool emptied = false;  // Its draft equals no saved file, and has been let go with the last handle.
+  InodeRef follows;      // A draft that cannot be saved now, and whose bytes this inode's readers are given.
   std::shared_ptr<void> hold;
   std::shared_ptr<ChunkSet> chunks_read;  // Of a large file, by a job.
   std::shared_ptr<Writing> writing;

@@ -45,7 +45,6 @@ class Listing final : public OpenDirectory {
   InodeRef directory_;
   std::deque<Entry> entries_;  // From `offset_` on.
   uint64_t offset_ = 0;
-  std::vector<Entry> coming_;
   std::string after_;
   size_t dots_ = 2;  // How many of "." and ".." come before the next page.
   bool complete_ = false;

@@ -20,7 +20,6 @@ bool may_be_filled(const Inode& inode) {
 bool answer_with_fill(Tree& tree, Request& request, Inode& inode, LinuxGuesses::Wider wider) {
   const File file = inode.entry.file();
   tree.inputs.read(inode, wider.pages);
-  tree.output_looks.note_read(inode);
   auto parts = tree.read_bytes([&](const Client& client) {
     return files::read_parts(client, file, wider.fetched.begin, wider.fetched.size());
   });

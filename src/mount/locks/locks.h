@@ -49,8 +49,6 @@ class Locks {
   std::shared_ptr<FileLock> lock_of(uint64_t serial, FileLock::Kind kind);
   void for_each_held(
       const std::function<void(const FileLock&, const LockRanges&, const Inode&)>& visit) const;
-  // Blocks until the unlocks that Linux has asked for are done.
-  void finish_unlocks();
 
   // The takers of the exclusive locks on any version of the file.
   std::set<pid_t> exclusive_takers(const Inode& inode) const;

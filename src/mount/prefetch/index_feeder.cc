@@ -41,10 +41,6 @@ void IndexFeeder::mark(uint32_t mark) {
 
 void IndexFeeder::withhold(std::string_view name) {
   mark(preload::file_mark_of(preload::hash_of(name)));
-  withhold_absence(name);
-}
-
-void IndexFeeder::withhold_absence(std::string_view name) {
   mark(preload::absence_mark_of(preload::hash_of(name)));
 }
 

@@ -42,8 +42,6 @@ class IndexFeeder {
   void will_change(const Inode& inode);
   // From now on the job asks the mount about this name in every directory, unless it is a directory's.
   void withhold(std::string_view name);
-  // The same, but only where the name is absent.
-  void withhold_absence(std::string_view name);
   // From now on the job asks the mount about the file with this stored number, under whatever name.
   void renumbered(uint64_t serial) { mark(preload::number_mark_of(serial)); }
 

@@ -199,7 +199,6 @@ void Process::kill(Ending::Cause cause, std::string reason) {
   if (ending_ || killed_) return;
   if (publishes_outputs_) {
     if (!killed_late_) killed_late_ = make_ending(cause, std::move(reason), kKilledStatus);
-    sandbox_->give_up_waiting();
     return give_up_reader();
   }
   killed_ = make_ending(cause, std::move(reason), kKilledStatus);
@@ -349,8 +348,6 @@ Ending Process::run() {
 std::string Process::judge_files(Ending& ending, Threads& last_pass) {
   Result<void> found;
   Result<void> ready;
-  // The outputs may have to wait for a lock.
-  Timer time_limit(loop_, [&] { kill(Ending::TIME_LIMIT, "its outputs waited past its time limit"); });
   const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
     if (!held.empty() && held_output() > 0) last_pass.join();
     if (era_ && *era_ != present_era())
@@ -360,7 +357,6 @@ std::string Process::judge_files(Ending& ending, Threads& last_pass) {
     if (found && !held.empty() && before_publishing_) ready = before_publishing_();
     const bool succeeded = found && ready && !killed_;
     publishes_outputs_ = succeeded && !held.empty();
-    if (publishes_outputs_ && order_.time_limit > 0s) time_limit.start(born_ + order_.time_limit);
     return succeeded;
   });
   *ending.mutable_waits() = files.waits;

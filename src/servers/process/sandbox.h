@@ -59,8 +59,6 @@ class Sandbox {
   virtual void kill() = 0;
   // Has the command killed then, even if this node is frozen. Each call replaces the last.
   virtual void kill_at(Instant /*time*/) {}
-  // For a kill that comes after the verdict. `settle` fails if it is still waiting for another's lock.
-  virtual void give_up_waiting() = 0;
 };
 
 // A segment's bytes, which start as zeros. Ranges are within its size.

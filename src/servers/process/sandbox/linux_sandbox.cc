@@ -199,17 +199,15 @@ class LinuxSandbox final : public Sandbox {
 
   void signal(int number) override {
     signalled_ = true;
-    after_warning_mount(number, [=, this](int input) { tell({Note::Kind::signal, number}, input); });
+    tell({Note::Kind::signal, number}, input_to_keep());
   }
 
   void set_paused(bool paused) override { tell({Note::Kind::signal_all, paused ? SIGSTOP : SIGCONT}); }
 
   void terminate() override {
     signalled_ = terminated_ = true;
-    after_warning_mount(SIGTERM, [this](int input) {
-      std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate}, {input});
-      tell({Note::Kind::signal_all, SIGCONT});
-    });
+    std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate}, {input_to_keep()});
+    tell({Note::Kind::signal_all, SIGCONT});
   }
 
   void kill() override {
@@ -225,20 +223,9 @@ class LinuxSandbox final : public Sandbox {
       tell({Note::Kind::kill_after, static_cast<int32_t>((time - loop_.now()) / 1ms)});
   }
 
-  void give_up_waiting() override {
-    if (mount_.connection) mount_.give_up_waiting();
-  }
-
  private:
   // A copy of the input's pipe goes with the signal, so that the input's end cannot overtake it.
-  void after_warning_mount(int signal, const std::function<void(int input)>& send) {
-    if (pipes_.empty() || !mount_.connection) return send(-1);
-    signallers_.spawn([=, this, input = Descriptor(fcntl(descriptors_[kInput].get(), F_DUPFD_CLOEXEC, 0))] {
-      const Semaphore::Held turn = signal_turn_.acquire();
-      mount_.before_signal(signal);
-      send(input.get());
-    });
-  }
+  int input_to_keep() const { return pipes_.empty() || !mount_.connection ? -1 : descriptors_[kInput].get(); }
 
   // Until it is known which sandbox will run the command, the note is kept.
   void tell(const Note& note, int descriptor = -1) {
@@ -423,8 +410,6 @@ class LinuxSandbox final : public Sandbox {
   bool succeeded_ = false;
   Signal built_;
   Timer hurry_;
-  Semaphore signal_turn_{loop_, 1};
-  Threads signallers_{loop_};
 };
 
 }  // namespace

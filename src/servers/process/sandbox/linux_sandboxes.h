@@ -16,9 +16,7 @@ struct JobMount {
   std::shared_ptr<void> connection;  // Dropping it ends the connection.
   std::function<bool()> lets_output_pass;
   std::function<SettledFiles(bool command_succeeded, const Verdict&)> settle;
-  std::function<void(int)> before_signal;
   std::function<void()> stop;
-  std::function<void()> give_up_waiting;
   std::function<void()> disconnect;
   // Gives the shared index's name in the launcher's folder of segments, and the job's page in it.
   std::function<std::string(const proto::Plan&)> prepare;

@@ -1,8 +1,7 @@
-#include "mount/drafts/declared_outputs.h"
+#include "mount/outputs/declared_outputs.h"
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 #include <ranges>
 
 #include "mount/drafts/writing.h"
@@ -42,22 +41,11 @@ bool DeclaredOutputs::add(const std::string& path) {
     const std::string whole = path + ending;
     if (paths_.insert(whole).second) paths_by_name_[whole.substr(whole.rfind('/') + 1)].push_back(whole);
   }
-  for (const auto& name : std::filesystem::path(path).parent_path()) folder_names_.insert(name);
   return paths_.size() > known;
-}
-
-std::vector<std::string> DeclaredOutputs::names_in(const std::string& folder) const {
-  std::vector<std::string> names;
-  for (auto path = paths_.lower_bound(folder); path != paths_.end() && path->starts_with(folder); ++path) {
-    if (std::string name = path->substr(folder.size()); !name.contains('/') && !is_journal(name))
-      names.push_back(std::move(name));
-  }
-  return names;
 }
 
 void DeclaredOutputs::keep_from(IndexFeeder& index) const {
   for (const std::string& name : paths_by_name_ | std::views::keys) index.withhold(name);
-  for (const std::string& name : folder_names_) index.withhold_absence(name);
 }
 
 Result<void> DeclaredOutputs::recognise(const Place& place) {
@@ -127,19 +115,11 @@ Result<std::optional<Capability>> DeclaredOutputs::folder_at(const std::string& 
   return found->entry->capability;
 }
 
-Result<DeclaredOutputs::Chain> DeclaredOutputs::follow(const std::string& path) {
+Result<std::set<std::string>> DeclaredOutputs::spellings_of(const std::string& path) {
   Result<FollowedPath> found =
       follow_path(path, mounts_, {}, std::bind_front(&DeclaredOutputs::look_up, this));
-  if (!found) return is_outage(found.error()) ? fail(found.error()) : Result<Chain>();
-  Chain chain = {.spellings = std::move(found->spellings)};
-  found->last_links.push_back(found->path);
-  for (const std::filesystem::path each : found->last_links) {
-    const std::optional<Capability> folder = WICK_TRY(folder_at(each.parent_path()));
-    if (!folder || !each.has_filename()) return chain;
-    chain.names.push_back({*folder, {each.filename()}});
-  }
-  if (found->entry) chain.object = found->entry->capability.object;
-  return chain;
+  if (!found && is_outage(found.error())) return fail(found.error());
+  return found ? std::move(found->spellings) : std::set<std::string>();
 }
 
 // As the job sees it, with its changes that are not yet committed.

@@ -1,4 +1,4 @@
-#include "mount/fuse/output_guard.h"
+#include "mount/outputs/output_guard.h"
 
 namespace wick::mount {
 namespace {
@@ -30,12 +30,9 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
       WICK_TRY(tree.outputs.recognise(place));
     if (!tree.outputs.covers(place)) {
       changes_others = true;
-      tree.output_looks.forget(place);
       WICK_TRY(finish_removal(tree, place));
-      tree.brackets.before_change(place);
       continue;
     }
-    tree.output_looks.note_change(place);
     outputs.push_back(place);
   }
   for (const Place& output : outputs) {
@@ -46,9 +43,18 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
   if (places.size() == 2 && places.front().parent && !outputs.empty() &&
       outputs.front().key() == places.front().key())
     WICK_TRY(tree.dropped_outputs.before_move_away(outputs.front()));
-  if (!changes_others) return {};
-  tree.output_intents.before_other_change();
-  return tree.dropped_outputs.before_other_change();
+  return changes_others ? tree.dropped_outputs.before_other_change() : Result<void>();
+}
+
+Result<void> note_lookup(Tree& tree, const Place& place, const Inode* found) {
+  if (found == nullptr || !found->is(EntryKind::symlink) || !tree.outputs.may_cover(place.name)) return {};
+  // It may have come to stand for an output since the task began.
+  WICK_TRY(tree.outputs.recognise(place));
+  if (!tree.outputs.covers(place)) return {};
+  for (const std::string& path : WICK_TRY(tree.outputs.spellings_of(place.path()))) {
+    if (tree.outputs.add(path)) tree.outputs.keep_from(tree.index);
+  }
+  return {};
 }
 
 InodeRef hold_symlink(Tree& tree, const Place& output, const std::string& points_to) {
@@ -61,7 +67,6 @@ InodeRef hold_symlink(Tree& tree, const Place& output, const std::string& points
   tree.inodes.note_own_change(*output.parent, entry.changed);
   tree.drafts.adopt(*symlink);
   symlink->writing->hides_entry = tree.outputs.hides(*output.parent, output.name);
-  tree.output_intents.note_write(output);
   return symlink;
 }
 

@@ -1,4 +1,4 @@
-#include "mount/drafts/dropped_outputs.h"
+#include "mount/outputs/dropped_outputs.h"
 
 #include <fmt/format.h>
 #include <xxhash.h>
@@ -15,28 +15,14 @@ namespace {
 
 constexpr size_t kMarksAtOnce = 16;
 constexpr Duration kPatienceAfterFailure = 2s;
-// A program may write its log and another file by turns. After this many trails, its lines count as unknown.
-constexpr int kMostTrailsWithLines = 8;
-constexpr uint64_t kMostDigestedBytes = 4 << 20;
 
 bool only_adds(const InodeRef& inode) { return has_new_bytes(*inode) && inode->writing->can_follow_others(); }
-
-uint64_t lines_size_of(const Inode& log) { return log.entry.size - log.writing->appended_from(); }
 
 // What a version keeps when it is renamed. A symlink has no object, and may get a new serial.
 uint64_t identity_of(const Entry& entry) {
   if (entry.kind != EntryKind::symlink) return entry.capability.object;
   return XXH3_64bits_withSeed(entry.content.data(), entry.content.size(),
                               static_cast<uint64_t>(entry.modified));
-}
-
-// Of the first bytes that the task has appended, if it has that many and they can be read. Blocks.
-std::optional<uint64_t> digest_of_lines(const InodeRef& log, uint64_t size) {
-  if (!only_adds(log) || size > std::min(lines_size_of(*log), kMostDigestedBytes)) return std::nullopt;
-  const std::shared_ptr<Draft> draft = log->writing->draft;
-  const Result<Bytes> lines = draft->read(log->writing->appended_from(), size);
-  if (!lines) return std::nullopt;
-  return XXH3_64bits(lines->view().data(), lines->view().size());
 }
 
 }  // namespace
@@ -51,7 +37,6 @@ void DroppedOutputs::begin(const CommandLine& command) {
   for (const std::string& setting : command.environment) {
     const std::string name = setting.substr(0, setting.find('='));
     if (name != "WICK_ATTEMPT" && name != "WICK_NODE" && name != kFenceVariable) add(setting);
-    if (setting.starts_with("WICK_ATTEMPT=") && setting != "WICK_ATTEMPT=1") tree_.stamps.see_every_look();
   }
   tree_.client.claimant->set_command(digest | 1);
 }
@@ -82,20 +67,6 @@ InodeRef DroppedOutputs::log_at(const Place& place) const {
   return log == inodes.end() ? nullptr : *log;
 }
 
-bool DroppedOutputs::has_lines() const {
-  return std::ranges::any_of(outputs_ | std::views::values, [&](const Output& output) {
-    const InodeRef log = log_at(output.place);
-    return log && lines_size_of(*log) > 0;
-  });
-}
-
-bool DroppedOutputs::has_longer_trail(const Output& output) const {
-  const InodeRef log = log_at(output.place);
-  return log && lines_size_of(*log) > 0 &&
-         (output.stamps != tree_.stamps.edition() ||
-          (output.lines_size != lines_size_of(*log) && output.trails <= kMostTrailsWithLines));
-}
-
 // Whether a later task could find the output in place although this one is lost. A missing output fails that
 // task anyway, unless it is one that others add to. So a new frame costs no commit.
 bool DroppedOutputs::may_outlive_loss(const Output& output) const {
@@ -109,14 +80,6 @@ Result<void> DroppedOutputs::mark_one(const Client& client, Output& output) {
   edit.set_name(place.name);
   edit.mutable_set_attributes();
   edit.set_unfinished(true);
-  if (const InodeRef log = log_at(place); log && lines_size_of(*log) > 0) {
-    proto::Trail& trail = *edit.mutable_trail() = tree_.stamps.trail();
-    output.stamps = tree_.stamps.edition();
-    trail.set_lines_size(output.lines_size = lines_size_of(*log));
-    if (++output.trails <= kMostTrailsWithLines) {
-      if (const auto digest = digest_of_lines(log, output.lines_size)) trail.set_lines_digest(*digest);
-    }
-  }
   TouchedName touched{directory_of(place), place.name};
   const Result<void> marked =
       name_calls::send_change(client, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
@@ -135,8 +98,7 @@ Result<void> DroppedOutputs::mark(const Client& client, bool has_failed) {
   if (!turn) return fail(Code::timeout, "the servers did not answer");
   std::vector<Output*> due;
   for (Output& output : outputs_ | std::views::values) {
-    if (output.marked ? has_longer_trail(output)
-                      : (has_failed || may_outlive_loss(output)) && has_changed(output))
+    if (!output.marked && (has_failed || may_outlive_loss(output)) && has_changed(output))
       due.push_back(&output);
   }
   if (due.empty()) return {};
@@ -192,55 +154,12 @@ Result<void> DroppedOutputs::before_other_change() {
 void DroppedOutputs::after_failure() {
   // A job with a network or a segment can leave its stamp anywhere.
   if (!others_changed_ && tree_.behind.enabled()) return;
-  tree_.stamps.end();
-  for (Output& output : outputs_ | std::views::values) {
-    output.marked = false;
-    output.trails = 0;
-  }
+  for (Output& output : outputs_ | std::views::values) output.marked = false;
   // The job's own claimant may be refusing every change by now.
   const Client client =
       Claimant::for_client({tree_.client.session, tree_.client.login, kPatienceAfterFailure});
   client.claimant->set_command(tree_.client.claimant->command());
   std::ignore = mark(client, true);
-}
-
-Result<void> DroppedOutputs::check_trail(const InodeRef& log, const proto::Trail& trail) const {
-  if (trail.has_lines_digest() && digest_of_lines(log, trail.lines_size()) == trail.lines_digest()) return {};
-  const std::optional<std::string> stamp = WICK_TRY(tree_.stamps.find_trusted(trail));
-  if (!stamp) return {};
-  return fail(
-      Code::version_conflict,
-      fmt::format("what an earlier attempt appended to {} was dropped, and this one may have skipped it "
-                  "because of that attempt's change to {}; undo that, or touch the log outside a job to "
-                  "go on without those lines",
-                  quoted_name(Place{log->parent, log->entry.name}.path()), *stamp));
-}
-
-Result<std::string> DroppedOutputs::check_dropped_lines(std::span<const InodeRef> outputs) const {
-  std::vector<InodeRef> logs;
-  std::ranges::copy_if(outputs, std::back_inserter(logs), only_adds);
-  if (logs.empty()) return std::string();
-  tree_.drafts.wait_for_releases();
-  std::set<std::string> paths;
-  WICK_TRY(parallel_for(tree_.loop, logs.size(), kMarksAtOnce, [&](size_t index) -> Result<void> {
-    const Place place = {logs[index]->parent, logs[index]->entry.name};
-    proto::LookupRequest request;
-    request.add_names(place.name);
-    request.set_claimant(claimant_of(tree_.client));
-    request.set_command(tree_.client.claimant->command());
-    const proto::LookupReply reply =
-        WICK_TRY(proto::DirectoryStub(tree_.client.session.kernel())
-                     .lookup(directory_of(place), request, {tree_.client.deadline()}));
-    if (reply.dropped_earlier()) paths.insert(place.path());
-    for (const proto::Trail& trail : reply.trails()) WICK_TRY(check_trail(logs[index], trail));
-    return {};
-  }));
-  if (paths.empty()) return std::string();
-  return fmt::format(
-      "What an earlier attempt appended to {}{} was dropped, but its other changes were not. If this one has "
-      "skipped those lines, see `wick history`",
-      quoted_name(*paths.begin()),
-      paths.size() > 1 ? fmt::format(" and {} more outputs", paths.size() - 1) : "");
 }
 
 }  // namespace wick::mount

@@ -1,4 +1,4 @@
-#include "mount/drafts/moved_inputs.h"
+#include "mount/outputs/moved_inputs.h"
 
 #include "client/claims/claimant.h"
 #include "mount/tree.h"

@@ -1,9 +1,6 @@
 // A failed task's declared outputs are dropped, but its other changes stay. One of those may be a stamp,
 // which tells a later task that the output has been made. So before any such change, the output's name is
 // marked as *outdated* at the servers. The mark fails any task that leaves the output as it is.
-//
-// A log's mark also has the attempt's *trail*: its stamps and a digest of its lines. A later attempt that
-// trusts one of those stamps fails, unless it has written the same lines again.
 #pragma once
 
 #include <map>
@@ -11,7 +8,6 @@
 
 #include "mount/fuse/inodes.h"
 #include "mount/prefetch/command_line.h"
-#include "protocol/directory.pb.h"
 #include "wick/threads.h"
 
 namespace wick::mount {
@@ -26,11 +22,6 @@ class DroppedOutputs {
   void begin(const CommandLine& command);
   // For an output that may be about to change. With `now`, it counts as changed already.
   void note(const Place& output, bool has_old_version, bool now);
-  bool has_old_version(const PlaceKey& output) const {
-    return outputs_.contains(output) && outputs_.at(output).has_old_version;
-  }
-  // Whether the task has appended to any output.
-  bool has_lines() const;
   // Before an output is renamed, which gives it this task's own mark. Blocks.
   Result<void> before_move_away(const Place& output);
   // Fails if one of these is only its name's outdated version, which the task has moved away and back.
@@ -40,9 +31,6 @@ class DroppedOutputs {
   // Also covers stamps that came before the output, and versions that others have saved since the mark.
   // Blocks, but not for long.
   void after_failure();
-  // A line for the report, if one of these drafts only adds to an output for which an earlier attempt's lines
-  // were dropped. Fails if this attempt may have skipped those because of a stamp. Blocks.
-  Result<std::string> check_dropped_lines(std::span<const InodeRef> outputs) const;
 
  private:
   struct Output {
@@ -51,17 +39,11 @@ class DroppedOutputs {
     bool changed = false;
     bool marked = false;
     uint64_t outdated_file = 0;  // The version that the task has moved away, if it was outdated then.
-    // What a log's trail was last made from.
-    size_t stamps = 0;
-    uint64_t lines_size = 0;
-    int trails = 0;
   };
 
   bool has_changed(const Output& output) const;
   bool may_outlive_loss(const Output& output) const;
   InodeRef log_at(const Place& place) const;
-  bool has_longer_trail(const Output& output) const;
-  Result<void> check_trail(const InodeRef& log, const proto::Trail& trail) const;
   Result<void> mark_one(const Client& client, Output& output);
   Result<void> mark(const Client& client, bool has_failed);
 

@@ -24,18 +24,8 @@ bool has_new_bytes(const Inode& inode);
 // Whether an output with this name may be declared only because a database is.
 bool is_journal(std::string_view name);
 
-// For a directory and one name.
-inline PlaceKey key_of(const Target& name) { return {name.start.object, name.names.front()}; }
-
 class DeclaredOutputs {
  public:
-  // The symlinks that stand for a path's last name, and then the name at which they end.
-  struct Chain {
-    std::vector<Target> names = {};
-    uint64_t object = 0;  // 0 if they lead nowhere.
-    std::set<std::string> spellings = {};
-  };
-
   DeclaredOutputs(const Client& client, Committer& committer) : client_(client), committer_(committer) {}
 
   // The paths are from the root, in their normal form unless they have `..`. Symlinks on the way are followed
@@ -53,16 +43,7 @@ class DeclaredOutputs {
   Result<void> check_not_moved(const Place& place);
   // Whether an output has this last name, so that a declared path may lead to it now or later.
   bool may_cover(const std::string& name) const { return paths_by_name_.contains(name); }
-  // The outputs' names in the folder with this path, which ends with a slash.
-  std::vector<std::string> names_in(const std::string& folder) const;
-  // Whether a folder on a declared path has this name.
-  bool may_lead_through(const std::string& name) const { return folder_names_.contains(name); }
-  // Whether no cache may answer for the name, since that would hide a look at an output.
-  bool must_be_asked(const std::string& name, const Inode* found) const {
-    return found != nullptr ? !found->directory && may_cover(name)
-                            : may_cover(name) || may_lead_through(name);
-  }
-  // Has the shared index follow that rule.
+  // Keeps the shared index from hiding a lookup of an output.
   void keep_from(IndexFeeder& index) const;
   bool covers(const Place& place) const {
     return paths_by_name_.contains(place.name) &&
@@ -72,9 +53,8 @@ class DeclaredOutputs {
   bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
   // The place's own path, and the declared ones that were found to lead to it.
   std::vector<std::string> paths_to(const Place& place) const;
-  // These two block, and fail only in an outage.
-  Result<Chain> follow(const std::string& path);
-  Result<std::optional<Capability>> folder_at(const std::string& path);
+  // The paths by which symlinks lead from this one to its file. Blocks, and fails only in an outage.
+  Result<std::set<std::string>> spellings_of(const std::string& path);
 
   // `directory` is the object that the entry stands for, if it is one. Blocks.
   Result<void> hide(const Place& place, std::optional<uint64_t> directory);
@@ -95,6 +75,7 @@ class DeclaredOutputs {
   Result<void> remove_hidden(std::string_view path);
 
  private:
+  Result<std::optional<Capability>> folder_at(const std::string& path);
   std::string path_of(Place place) const;
   Result<bool> is_in(std::string_view path, const Capability& directory);
   Result<Entry> look_up(const std::string& path);
@@ -105,7 +86,6 @@ class DeclaredOutputs {
   MountedFolders mounts_;
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
-  std::set<std::string> folder_names_;
   std::map<PlaceKey, std::vector<std::string>> recognised_;
   std::map<PlaceKey, Place> hidden_;
   std::map<PlaceKey, Entry> when_hidden_;  // What the servers had then, if it was no directory.

@@ -1,10 +1,10 @@
-#include "mount/drafts/output_times.h"
+#include "mount/outputs/output_times.h"
 
 #include <filesystem>
 #include <ranges>
 
 #include "client/claims/name_claim.h"
-#include "mount/drafts/patience.h"
+#include "mount/outputs/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {

@@ -1,8 +1,8 @@
-#include "mount/drafts/settlement.h"
+#include "mount/outputs/settlement.h"
 
 #include <algorithm>
 
-#include "mount/drafts/patience.h"
+#include "mount/outputs/patience.h"
 #include "protocol/claim_limits.h"
 #include "protocol/descriptor.h"
 
@@ -13,7 +13,6 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   tree_.behind.habits().end(command_succeeded);
   Result<void> saved = publish(command_succeeded, verdict);
   if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
-  tree_.output_claims.end();
   tree_.output_times.end();
   if (!published_ || !saved) tree_.dropped_outputs.after_failure();
   if (command_succeeded) tree_.inputs.finish();
@@ -27,8 +26,7 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   const bool in_doubt =
       tree_.processes.for_job() && !tree_.client.login.fence &&
       (!tree_.open_changes.settle() || (!saved && saved.error().code == Code::outcome_unknown));
-  return {std::move(saved), published_ && !dropped_lines_.empty() ? dropped_lines_ : failures_.report(),
-          tree_.waits.report(), in_doubt};
+  return {std::move(saved), failures_.report(), tree_.waits.report(), in_doubt};
 }
 
 Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict) {
@@ -38,8 +36,6 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
   WICK_TRY(tree_.open_changes.settle());
   WICK_TRY(tree_.dropped_outputs.check_not_moved_back(tree_.drafts.held_files()));
-  dropped_lines_ = WICK_TRY(outlast_outage(
-      tree_.loop, [this] { return tree_.dropped_outputs.check_dropped_lines(tree_.drafts.held_files()); }));
   if (!verdict(held)) return {};
   if (Result<void> published = publish_held(); !published) {
     // The folder's old outputs cannot be removed in the step that replaces it.

@@ -25,7 +25,6 @@ class Settlement {
   Failures& failures_;
   bool published_ = false;
   bool replaces_folder_ = false;
-  std::string dropped_lines_;
 };
 
 }  // namespace wick::mount

@@ -20,7 +20,6 @@ class MovedInputs {
 
   // A file that the job has made or written afresh is part of its output, and is dropped with that.
   void note_made(const Inode& file);
-  bool has_made(const Inode& file) const { return made_.contains(file.serial); }
   // Whether a rename would move any other file onto an output.
   bool is_moved_by(const Place& from, const Place& to) const;
   // For such a rename: the options with which its draft's old name is to be removed. Blocks.
