@@ -48,7 +48,8 @@ struct Entry {
   uint64_t link_set = 0;
   // Linux did not show how its writer ended, so that may have been killed halfway.
   bool end_unseen = false;
-  bool interim = false;  // A mount has saved it as a log.
+  bool interim = false;    // A mount has saved it as a log.
+  bool is_output = false;  // A task has saved it as a declared output.
 
   File file() const { return {capability, size, content}; }
 };

@@ -67,7 +67,7 @@ struct MoveId {
   uint64_t id = 0;
 };
 
-// For the save of a task's declared output, which may have been written long before.
+// What a processor of release 0.4.0 says with the save of a declared output.
 struct OutputWrite {
   uint64_t intent = 0;    // The claim that says when. Without one it counts as written now.
   bool is_blind = false;  // Nothing in it comes from the name's old version.
@@ -102,6 +102,7 @@ struct NameOptions {
   bool puts_back = false;            // It fails with `exists` if they have been settled before.
   bool end_unseen = false;           // As in `Entry`.
   OutputWrite output = {};
+  bool is_output = false;  // As in `Entry`.
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.

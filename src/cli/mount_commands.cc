@@ -34,7 +34,7 @@ void leave_caller(const Descriptor& ready) {
 }
 
 Result<void> settle(Mount& mount) {
-  return mount.settle(true, [](const HeldOutputs&) { return true; }).saved;
+  return mount.settle(true, [](const HeldOutputs&, const HasLookedAt&) { return true; }).saved;
 }
 
 // Linux keeps the connection while any copy of the mount is left, as there is in each mount namespace that

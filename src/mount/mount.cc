@@ -29,7 +29,6 @@ class FuseMount final : public Mount {
 
   std::string prepare_for(mount::CommandLine command) override {
     mount::Tree& tree = dispatcher_->tree;
-    tree.dropped_outputs.begin(command);
     if (tree.behind.enabled() && caches_ != nullptr)
       tree.behind.habits().begin(command, caches_->profiles,
                                  std::bind_front(&mount::DeclaredOutputs::may_cover, &tree.outputs));

@@ -40,6 +40,10 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };
+  publisher.on_saved = [this, tell_drafts = publisher.on_saved](Inode& inode) {
+    first_looks.note_save(inode);
+    tell_drafts(inode);
+  };
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
 }

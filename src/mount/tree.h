@@ -18,7 +18,9 @@
 #include "mount/locks/locks.h"
 #include "mount/mount.h"
 #include "mount/outputs/dropped_outputs.h"
+#include "mount/outputs/first_looks.h"
 #include "mount/outputs/moved_inputs.h"
+#include "mount/outputs/old_reads.h"
 #include "mount/outputs/output_times.h"
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
@@ -60,6 +62,8 @@ struct Tree {
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};
+  FirstLooks first_looks{*this};
+  OldReads old_reads{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
   MovedInputs moved_inputs{*this};

@@ -23,6 +23,8 @@ enum class Gate : ProtocolVersion {
   outputs_with_journals = 5,
   // An outdated mark records its attempt's other changes, and an intent its output's attributes.
   trails_and_previews = 5,
+  // An entry says whether it is a task's output, and any save clears the outdated marks that have a trail.
+  outputs_as_moves = 6,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
   // Servers ask each other about link sets, to check and mend them.

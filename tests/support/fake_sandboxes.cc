@@ -55,7 +55,8 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
     if (!saved_ || ending_->cause() != Ending::EXITED || ending_->status() != 0) return {saved_};
     HeldOutputs held;
     if (publish_) held["/output"] = Entry{.kind = EntryKind::file, .size = 1};
-    return {verdict(held) && publish_ ? publish_() : Result<void>()};
+    const auto has_looked_at = [](const std::string&) { return true; };
+    return {verdict(held, has_looked_at) && publish_ ? publish_() : Result<void>()};
   }
 
   size_t write_input(std::string_view data) override {

@@ -2,11 +2,11 @@
 
 from cluster import ClusterTest, eventually
 from mounts import shell
-from test_output_races import RaceTest
+from outputs import OutputTest
 
 CHANGES = {
     "write": "printf new > $F",
-    "append": "printf new >> $F",
+    "empty and append": ": > $F; printf new >> $F",
     "edit": "printf new 1<> $F",
     "rename": "printf new > temporary; mv temporary $F",
     "remove": "rm $F",
@@ -41,7 +41,12 @@ class LinkedOutputs(ClusterTest):
                 self.assertEqual(done.returncode, 7, done.stderr)
                 self.assertEqual(self.cluster.text("stat", f"{self.top}/out/frame"), before, (name, declared))
 
-    def test_so_it_does_in_a_folder_that_it_has_made(self):
+    def test_but_not_one_that_it_only_appended_to(self):
+        for declared, used in (("out", "link"), ("link", "out")):
+            self.assertEqual(self.job(f"printf + >> {used}/frame; exit 7", f"{declared}/frame").returncode, 7)
+        self.assertEqual(self.text("out/frame"), "good++")
+
+    def test_a_failed_job_leaves_no_output_in_a_folder_that_it_has_made(self):
         self.job("mkdir link/new; printf half > link/new/frame; exit 1", "out/new/frame")
         self.assertEqual(self.cluster.text("ls", f"{self.top}/out/new"), "")
 
@@ -61,7 +66,7 @@ class LinkedOutputs(ClusterTest):
         self.assertEqual(self.text("other/frame"), "kept")
 
 
-class ReadByAnotherPath(RaceTest):
+class ReadByAnotherPath(OutputTest):
     def test_a_read_binds_an_output_by_whatever_path(self):
         for declared, script in (
                 ("out/list", "cat link/list > /tmp/t; cat /tmp/t > link/list"),
@@ -70,9 +75,10 @@ class ReadByAnotherPath(RaceTest):
                 ("new/list", "cat out/list > /tmp/t; ln -s out new; cat /tmp/t > new/list"),
                 ("out/list", "flock lock sh -c 'cat link/list > /tmp/t; cat /tmp/t > link/list'")):
             with self.subTest(declared=declared, script=script):
-                shell("rm -f go new; mkdir -p out; printf old > out/list", self.a)
+                shell("rm -f new; mkdir -p out; printf old > out/list", self.a)
                 if not (self.a / "link").exists():
                     self.cluster.run("ln", f"{self.name}/out", f"{self.name}/link")
-                task = self.start_task(script, declared)
-                shell("printf theirs > out/list; touch go", self.a)
-                self.assertEqual((task.wait(), (self.b / "out/list").read_text()), (125, "theirs"))
+                task = self.start(script, f"--output={declared}")
+                shell("printf theirs > out/list", self.a)
+                self.end(task, 125)
+                self.assertEqual((self.b / "out/list").read_text(), "theirs")

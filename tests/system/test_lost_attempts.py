@@ -70,16 +70,20 @@ class LostAttempts(MountTest):
         self.assertEqual(sorted(os.listdir(self.b)), list("12345abc"))
 
     def test_others_appends_leave_the_mark_of_a_lost_attempt(self):
-        for before in ("mkdir logs; echo old > logs/log", "mkdir logs", ":"):
-            with self.subTest(before):
-                shell(f"rm -rf ./*; {before}", self.a)
-                self.lose("mkdir -p logs; echo ours >> logs/log; touch stamp", "--output=logs/log")
-                self.job("echo theirs >> logs/log; touch other", "--output=logs/log")
-                shell("echo desk >> logs/log", self.a)
-                said = self.job(":", "--output=logs/log", status=125).stderr
-                self.assertIn(b"an attempt that failed", said)
-                shell("touch logs/log", self.a)
-                self.job(":", "--output=logs/log")
+        shell("mkdir logs; echo old > logs/log", self.a)
+        self.lose("echo ours > logs/log; touch stamp", "--output=logs/log")
+        self.job("echo theirs >> logs/log; touch other")
+        shell("echo desk >> logs/log", self.a)
+        self.assertIn(b"an attempt that failed",
+                      self.job("cat logs/log", "--output=logs/log", status=125).stderr)
+        shell("touch logs/log", self.a)
+        self.assertEqual(self.job("cat logs/log", "--output=logs/log").stdout, b"old\ntheirs\ndesk\n")
+
+    def test_a_lost_attempts_log_has_its_lines_and_no_mark(self):
+        for before, old in (("mkdir logs; echo old > logs/log", b"old\n"), ("mkdir logs", b""), (":", b"")):
+            shell(f"rm -rf ./*; {before}", self.a)
+            self.lose("mkdir -p logs; echo ours >> logs/log; touch stamp", "--output=logs/log")
+            self.assertEqual(self.job("cat logs/log", "--output=logs/log").stdout, old + b"ours\n")
 
     def test_an_outdated_file_stays_so_wherever_it_goes(self):
         for change, name in (("mv out x; mv x out", "out"), ("mv out final", "final"),
@@ -94,7 +98,7 @@ class LostAttempts(MountTest):
                     self.cluster.run("restore", f"{self.name}/out")
                 self.assertIn(b"an attempt that failed", self.job(":", f"--output={name}", status=125).stderr)
                 shell(f"touch {name}", self.a)
-                self.job(":", f"--output={name}")
+                self.job(f"cat {name}", f"--output={name}")
 
     def test_so_it_does_if_a_retry_moves_it_aside_and_back(self):
         step = "mv out bak; if [ -e stamp ]; then mv bak out; else echo new > out; touch stamp; exit 1; fi"
@@ -114,9 +118,11 @@ class LostAttempts(MountTest):
         self.assertIn(b"an attempt that failed", said)
 
     def test_but_not_if_it_has_made_that_symlink_again(self):
-        for step in "ln -s v0 out", "ln -sf v0 new; mv new out", "ln -s v0 out; mv -T bak out":
+        for step, status in (("ln -s v0 out", 0), ("ln -sf v0 new; mv new out", 0),
+                             ("ln -s v0 out; mv -T bak out", 125)):
             shell("rm -f ./*; echo old > v0; ln -s v0 out", self.a)
-            self.job(f"mv out bak; {step}; [ $WICK_ATTEMPT = 2 ]", "--output=out", "--retries=1")
+            self.job(f"mv out bak; {step}; [ $WICK_ATTEMPT = 2 ]", "--output=out", "--retries=1",
+                     status=status)
 
     def test_nor_if_another_symlink_has_the_old_ones_time(self):
         shell("echo 0 > v0; echo 1 > v1; ln -s v0 out; ln -s v1 other; touch -hd @5 out other", self.a)
@@ -124,7 +130,6 @@ class LostAttempts(MountTest):
                  "--retries=1")
         self.assertEqual(os.readlink(self.a / "out"), "v1")
 
-    @known_bug("a step that gives up cannot be told from one that has made the same again")
     def test_so_it_does_if_the_retry_has_only_begun_another_version(self):
         shell("echo old > out", self.a)
         step = "mv out bak; { echo head; [ ! -e stamp ] && echo new && touch stamp; } > out || mv bak out"
@@ -138,19 +143,11 @@ class LostAttempts(MountTest):
         done = self.job(step, "--output=out", "--retries=1", status=None)
         self.assertEqual(done.returncode, 0)
 
-    def test_but_not_if_it_has_made_the_same_again_meanwhile(self):
+    def test_even_if_it_has_made_the_same_again_meanwhile(self):
         shell("echo same > out", self.a)
-        self.job("mv out bak; echo same > out; cmp out bak; mv bak out; [ $WICK_ATTEMPT = 2 ]",
-                 "--output=out", "--retries=1")
-
-    def test_a_commands_success_clears_only_its_own_mark(self):
-        script = "echo $WHO >> log; touch $WHO; [ -e go ]"
-        for who in "ab":
-            self.job(script, "--output=log", f"--env=WHO={who}", status=1)
-        (self.a / "go").touch()
-        for who, status in (("a", 125), ("b", 0)):
-            self.job(script, "--output=log", f"--env=WHO={who}")
-            self.job(":", "--output=log", status=status)
+        said = self.job("mv out bak; echo same > out; cmp out bak; mv bak out; [ $WICK_ATTEMPT = 2 ]",
+                        "--output=out", "--retries=1", status=125).stderr
+        self.assertIn(b"an attempt that failed", said)
 
     def test_nor_does_an_older_hard_link_make_an_outdated_output_good(self):
         for change in ("rm out; mv d/x out", "mv out y; ln d/x out",
@@ -162,7 +159,7 @@ class LostAttempts(MountTest):
                     run(change)
                     self.assertIn(b"an attempt that failed", self.job(":", "--output=out", status=125).stderr)
                     shell("echo new > y2; ln y2 z; mv z out", self.a)
-                    self.job(":", "--output=out")
+                    self.job("cat out", "--output=out")
 
     def spawn(self, script, then=""):
         self.python("import sys, wick\n"

@@ -66,7 +66,7 @@ class RulesTest(MountTest):
                              "7\nline\nwhy\n")
             self.assertEqual(self.unfinished("frame"), [b"half\n"] * count)
 
-    CHANGES = ("echo new > out/f", "echo new >> out/f", "echo new > out/f; sync out/f",
+    CHANGES = ("echo new > out/f", ": > out/f; echo new >> out/f", "echo new > out/f; sync out/f",
                "rm out/f; echo new > out/f", "echo new > t; mv t out/f",
                "mv out/f out/g; sed s/old/new/ out/g > out/f; rm out/g",
                "rm -r out; test ! -e out; mkdir out; test -z \"$(ls out)\"; set -C; echo new > out/f",

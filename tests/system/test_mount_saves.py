@@ -472,7 +472,8 @@ class SavesTest(MountTest):
                 eventually((self.b / "written").exists)
                 shell(f"{edit}; cp header built; touch go", self.b)
                 self.cluster.run("wait", job)
-                shell("make", self.b)
+                # This machine has read the old version, and must read the new one before it replaces that.
+                shell("cat header; make", self.b)
                 self.assertEqual((self.b / "built").read_text(), text, script)
 
     def test_an_output_that_was_looked_at_keeps_a_time_that_its_job_chose(self):
@@ -532,6 +533,9 @@ class SavesTest(MountTest):
             check = "pragma integrity_check; select count(*), sum(v like 'old%') from t"
             self.assertEqual(query(name, check), "ok\n300|300\n", mode)
             (self.a / "pause").write_text("")
+            self.job(command, "--output", name, status=125)
+            self.assertEqual(query(name, check), "ok\n300|300\n", mode)
+            (self.a / name).touch()
             self.job(command, "--output", name)
             self.assertEqual(query(name, check), "ok\n600|0\n", mode)
 

@@ -89,7 +89,8 @@ class MovedOutputs(MountTest):
     def test_a_removed_output_whose_folder_has_moved_spares_anothers_later_save(self):
         for meanwhile, left in (("echo theirs > old/f", ["f"]), ("touch old/f", [])):
             shell("rm -rf ./*; mkdir d; echo old | tee out > d/f", self.a)
-            self.hold_output("rm d/f; mv d old; mkdir d; echo new > d/f", meanwhile, "--output=d/f")
+            self.hold_output("[ -e out ]; rm d/f; mv d old; mkdir d; echo new > d/f", meanwhile,
+                             "--output=d/f")
             self.assertEqual(os.listdir(self.b / "old"), left)
 
     def test_a_file_that_a_failed_job_moved_onto_its_output_comes_back(self):

@@ -4,10 +4,10 @@ import os
 import subprocess
 
 from mounts import shell
-from test_output_races import RaceTest
+from outputs import OutputTest
 
 
-class OutputPaths(RaceTest):
+class OutputPaths(OutputTest):
     def check(self, before, script, output):
         """The script changes the output from `old` to `new`, but only if it succeeds."""
         with self.subTest(before=before, script=script):
@@ -54,7 +54,7 @@ class OutputPaths(RaceTest):
                     top = self.a / f"{len(log)}-{refused}"
                     (top / "d").mkdir(parents=True)
                     script = ("for n in $(seq 999); do for end in '' -journal -wal; do echo new > d/$n$end; "
-                              f"done; done; echo done >> {log}; echo; read go")
+                              f"done; done; echo done > {log}; echo; read go")
                     outputs = [f"--output=d/{n}" for n in range(1, 1000)]
                     with self.cluster.start("run", "--cwd", f"{self.name}/{top.name}", f"--output={log}",
                                             *outputs, "--", "sh", "-ec", script,

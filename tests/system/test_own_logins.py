@@ -115,8 +115,9 @@ class OwnLogins(WithPython):
                                env={"WICK_FENCE": "the parent's", "WICK_SERVICE_JOB": "7"})
         self.assertEqual(process.wait(120).status, 0)
 
-    def test_a_retry_is_still_the_same_command(self):
+    def test_a_retry_has_the_lines_of_a_declared_log(self):
         self.w.mkdir("/logs")
         script = "[ -e stamp ] || { echo first >> log; touch stamp; exit 1; }; echo second >> log"
         self.cluster.run("run", "--cwd=/logs", "--network", "--output=log", "--retries=1", "--", "sh", "-c",
-                         script, status=125)
+                         script)
+        self.assertEqual(self.w.read("/logs/log"), b"first\nsecond\n")

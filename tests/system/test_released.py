@@ -83,9 +83,9 @@ class Released(ClusterTest):
         finally:
             mount.close()
         task = ["run", "--cwd", "/mounted", "--output", "output", "--", "sh", "-c"]
-        self.assertNotEqual(cluster.run(*task, "true", status=None).returncode, 0)
+        self.assertNotEqual(cluster.run(*task, "cat output", status=None).returncode, 0)
         cluster.run(*task, "echo new > output")
-        cluster.run(*task, "true")
+        cluster.run(*task, "cat output")
 
     def check_opens_whole(self, name: str) -> None:
         cluster = self.unpack(name)

@@ -2,11 +2,7 @@
 
 from cluster import ClusterTest, eventually
 
-STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
-# `mv` tries this first. If it is told of a file that `stat` then does not find, it fails at random.
-NOT_TOLD_THAT_IT_EXISTS = """import ctypes, errno
-assert ctypes.CDLL(None, use_errno=True).renameat2(-100, b"t2", -100, b"new", 1) == -1
-assert ctypes.get_errno() == errno.EINVAL"""
+STAMPED = "[ -e out -a -e stamp ] || { echo new > out; touch stamp; }; "
 
 
 class SharedOutputs(ClusterTest):
@@ -22,34 +18,6 @@ class SharedOutputs(ClusterTest):
 
     def text(self, path):
         return self.cluster.text("cat", f"{self.top}/{path}")
-
-    def test_frames_that_append_to_one_output_keep_the_lines_of_those_that_succeed(self):
-        together = ("touch $0.{frame}; until [ -e $0.1 -a -e $0.2 -a -e $0.3 ]; do sleep .05; done; "
-                    "[ {frame} != 3 ] || exit 9")
-        for turn, logs in enumerate((["out"], ["new"], ["out", "other/new"])):
-            before = {log: self.text(log).split() if log == "out" else [] for log in logs}
-            script = "".join(f"echo {{frame}} >> {log}; " for log in logs)
-            script += together.replace("$0", f"at{turn}")
-            self.job(script, "--frames", "1-3", *(f"--output={log}" for log in logs), status=9)
-            for log in logs:
-                self.assertCountEqual(self.text(log).split(), [*before[log], "1", "2"])
-
-    def test_many_frames_that_append_to_outputs_in_two_folders_lose_no_line(self):
-        # With this many saves in progress, a small draft's early upload can overlap a merge.
-        self.cluster.run("mkdir", f"{self.top}/frames")
-        script = ("echo {frame} >> out; echo {frame} $(seq $(({frame} * 997 % 5000))) >> other/log; "
-                  "echo x > frames/{frame}")
-        outputs = ("--output=out", "--output=other/log", "--output=frames/{frame}")
-        self.job(script, "--frames", "1-300", *outputs)
-        for log in ("out", "other/log"):
-            firsts = [line.split()[0] for line in self.text(log).splitlines() if line != "old"]
-            self.assertEqual(sorted(map(int, firsts)), list(range(1, 301)))
-
-    def test_lines_that_were_written_under_a_lock_are_not_added_to_anothers(self):
-        script = ("flock lock sh -c 'echo after $(tail -1 out) >> out'; touch at.{frame}; "
-                  "until [ -e at.1 -a -e at.2 ]; do sleep .05; done")
-        self.job(script, "--frames", "1-2", "--output=out", status=125)
-        self.assertEqual(self.text("out"), "old\nafter old")
 
     def test_a_journal_that_a_task_removes_goes_only_if_its_outputs_change(self):
         script = ("echo new > out; rm out-wal; printf x 1<> $0; touch midway; "
@@ -72,7 +40,7 @@ class SharedOutputs(ClusterTest):
 
     def test_a_retry_is_not_blamed_for_an_earlier_jobs_output(self):
         self.job("echo junk > out; exit 1", "--output", "out", status=1)
-        self.job("[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
+        self.job("[ -e out ]; [ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
 
     def test_a_retry_fails_if_it_skips_an_output_that_was_dropped(self):
         done = self.job(STAMPED + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out", status=125)
@@ -94,32 +62,25 @@ class SharedOutputs(ClusterTest):
         self.job("touch out")
         self.job(STAMPED, "--output", "out")
 
-    def test_a_retry_that_skips_its_lines_fails_although_another_has_appended(self):
-        script = "[ -e stamp ] || { echo ours >> out; touch stamp; exit 1; }"
-        self.job(script, "--output=out", status=1)
-        self.job("echo theirs >> out", "--output=out")
-        self.job(script, "--output=out", status=125)
-
     def test_an_output_that_a_failed_job_only_opened_stays_good(self):
-        self.job(": >> out; chmod +x out; touch stamp; ln out copy; exit 1", "--output", "out", status=1)
+        self.job(": 1<> out; chmod +x out; touch stamp; ln out copy; exit 1", "--output", "out", status=1)
         self.job(STAMPED, "--output", "out")
 
-    def test_two_tasks_move_a_file_to_one_new_output(self):
+    def test_of_two_tasks_that_move_a_file_to_one_new_output_the_later_to_end_fails(self):
         script = "echo $0 > t$0; sync t$0; mv t$0 new; "
         for then, text in (("", "2"), ("echo more >> new; ", "2\nmore")):
             wait = "touch midway; until [ -e go ]; do sleep .05; done; rm go midway"
             first = self.job(script.replace("$0", "1") + then + wait, "--output=new", verb="submit")
             eventually(lambda: "midway" in self.cluster.text("ls", self.top))
-            second = f"echo 2 > t2; /usr/bin/python3 -c '{NOT_TOLD_THAT_IT_EXISTS}'; "
-            self.job(second + script.replace("$0", "2") + then, "--output=new")
+            self.job(script.replace("$0", "2") + then, "--output=new")
             self.cluster.run("put", "-", f"{self.top}/go")
-            self.cluster.run("wait", first.stdout.strip())
+            self.cluster.run("wait", first.stdout.strip(), status=125)
             self.assertEqual(self.text("new"), text)
             self.cluster.run("rm", f"{self.top}/new")
 
     def test_it_succeeds_if_it_writes_the_output_again_or_none_did(self):
         for script, text in (("", "old"), ("echo new > out; ", "new"), ("", "new")):
-            self.job(script + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
+            self.job(script + "[ -e out ]; [ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
             self.assertEqual(self.text("out"), text)
 
 

@@ -48,9 +48,6 @@ class Claimant {
   bool is_in_operation() const;
 
   uint64_t id() const { return id_; }
-  // As in `ChangeOrigin`.
-  uint64_t command() const { return command_; }
-  void set_command(uint64_t command) { command_ = command; }
 
   // Each change carries the claims behind the locks in use, and is refused if one has been revoked. That
   // lock is then lost, and the change is sent again without it unless its operation has been fenced.
@@ -92,7 +89,6 @@ class Claimant {
   Session& session_;
   Loop& loop_;
   uint64_t id_;
-  uint64_t command_ = 0;
   std::set<uint64_t> locks_in_use_;
   std::map<uint64_t, std::set<uint64_t>> in_doubt_;  // By lock: the marks of the changes in doubt.
   std::set<uint64_t> refused_;

@@ -30,8 +30,8 @@ struct FramedCommand {
   std::span<const std::string> fixed = {};  // What was given with the job, and is the same in every frame.
 };
 
-// Refuses a command that would succeed without making every frame: one with a mistyped token, or one that is
-// told only the first frame of each chunk.
+// Refuses a command that would succeed without making every frame: one with a mistyped token, one that is
+// told only the first frame of each chunk, or one whose tasks share an output.
 Result<void> check_frame_tokens(const FramedCommand& command, std::span<const Chunk> chunks);
 
 }  // namespace wick

@@ -39,6 +39,7 @@ Result<Entry> entry_from(proto::NameEntry&& wire) {
               .link_set = wire.link_set()};
   entry.end_unseen = wire.end_unseen();
   entry.interim = wire.interim();
+  entry.is_output = wire.is_output();
   // The name is checked because anyone can serve a port, and programs join these names to local paths.
   WICK_TRY(check_name(entry.name));
   if (entry.kind != EntryKind::symlink) entry.capability = WICK_TRY(Capability::from_wire(wire.capability()));
@@ -163,7 +164,6 @@ proto::ChangeOrigin origin_of(const Client& client) {
   if (client.login.fence) *origin.mutable_fence() = to_wire(*client.login.fence);
   InstanceFences::of(client).put_in(origin);
   origin.set_claimant(claimant_of(client));
-  if (client.claimant) origin.set_command(client.claimant->command());
   return origin;
 }
 

@@ -73,6 +73,7 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     edit.mutable_output()->set_is_blind(options.output.is_blind);
     edit.mutable_output()->set_is_newer(options.output.is_newer);
   }
+  edit.set_is_output(options.is_output);
   edit.set_renamed(options.renamed);
   if (options.way_back) write_way_back(*options.way_back, *edit.mutable_way_back());
   edit.set_builds_on(options.builds_on);

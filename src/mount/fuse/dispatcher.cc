@@ -242,6 +242,8 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
       });
       return set_attributes(tree, request, owner, values, which);
     }
+    WICK_TRY(
+        (values.st_size == 0 ? before_replacing : before_rewrite)(tree, {inode->parent, inode->entry.name}));
     if (handle != 0 && inode->writing) {
       WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size, handle));
     } else if (!WICK_TRY(truncate_by_path(tree, request, inode, values.st_size))) {
@@ -272,6 +274,7 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
     } else if (tree.locks.admits_stores(*inode)) {
       WICK_TRY(before_change(tree, inode));
     }
+    WICK_TRY(before_write(tree, *inode, wanted));
     WICK_TRY(write_file(tree, request, *inode, wanted));
     *accepted = true;
     return {};
@@ -288,6 +291,7 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
   if (refuses_size(raw, end)) return;
   const auto extend = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if (end <= inode->entry.size) return {};
+    WICK_TRY(before_rewrite(tree, {inode->parent, inode->entry.name}));
     const bool agreed = inode->agreed_size == inode->entry.size;
     WICK_TRY(tree.drafts.truncate(*inode, request.thread(), end, handle));
     if (agreed && request.see_through()) inode->agreed_size = end;
@@ -304,6 +308,7 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
+    if (access != Access::read) before_close(tree, *inode);
     return outcome_of_save(tree.locks.flush(*inode, owner, [&] {
       if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
       tree.locks.note_close(inode, request.thread());
@@ -487,10 +492,13 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
     if ((file->flags & O_ACCMODE) != O_WRONLY)
       dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
-    if (!only_reads) return start_change(raw, open_file, changing_inode(raw, id), file->flags);
-    start(raw, open_file, inode_at(raw, id), file->flags);
+    if (only_reads) return start(raw, open_file, inode_at(raw, id), file->flags);
+    const InodeRef inode = changing_inode(raw, id);
+    dispatcher(raw).tree.outputs.note_open({inode->parent, inode->entry.name}, file->flags);
+    start_change(raw, open_file, inode, file->flags);
   };
   on.create = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, fuse_file_info* file) {
+    dispatcher(raw).tree.outputs.note_open({inode_at(raw, parent), name}, file->flags);
     start_change(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
   };
   on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info* file) {
@@ -499,6 +507,7 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       if (is_direct) WICK_TRY(collect_stores(tree, *inode, offset, size));
       const auto in_hand = tree.connection.reads().add(inode);
+      tree.old_reads.note_read(*inode);
       if (!tree.processes.for_job()) tree.playback.note_read(*inode, offset, size);
       if (is_direct) return read_file(tree, request, inode, offset, size);
       return read_into_pages(tree, request, inode, {static_cast<uint64_t>(offset), offset + size});

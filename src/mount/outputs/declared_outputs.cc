@@ -1,5 +1,7 @@
 #include "mount/outputs/declared_outputs.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <array>
 #include <ranges>
@@ -25,9 +27,9 @@ bool has_new_bytes(const Inode& inode) {
          (writing->draft || writing->hides_entry || inode.entry.version == 0);
 }
 
-bool is_journal(std::string_view name) {
-  return std::ranges::any_of(kEndings | std::views::drop(1),
-                             [&](const char* ending) { return name.ends_with(ending); });
+bool has_same_bytes(const Entry& one, const Entry& other) {
+  return one.kind == other.kind && one.capability.object == other.capability.object &&
+         (one.kind != EntryKind::symlink || one.content == other.content);
 }
 
 void DeclaredOutputs::declare(std::span<const std::string> paths, const MountedFolders& mounts) {
@@ -46,6 +48,23 @@ bool DeclaredOutputs::add(const std::string& path) {
 
 void DeclaredOutputs::keep_from(IndexFeeder& index) const {
   for (const std::string& name : paths_by_name_ | std::views::keys) index.withhold(name);
+}
+
+bool DeclaredOutputs::is_journal(const std::string& name) const {
+  return std::ranges::any_of(kEndings | std::views::drop(1), [&](std::string_view ending) {
+    return name.ends_with(ending) && may_cover(name.substr(0, name.size() - ending.size()));
+  });
+}
+
+void DeclaredOutputs::note_open(const Place& place, int flags) {
+  if (place.parent && may_cover(place.name) && (flags & (O_APPEND | O_TRUNC)) == O_APPEND &&
+      !is_rewritten(place))
+    logs_.insert(place.key());
+}
+
+void DeclaredOutputs::note_rewrite(const Place& place) {
+  logs_.erase(place.key());
+  rewritten_.insert(place.key());
 }
 
 Result<void> DeclaredOutputs::recognise(const Place& place) {
@@ -113,6 +132,13 @@ Result<std::optional<Capability>> DeclaredOutputs::folder_at(const std::string& 
   if (!found && is_outage(found.error())) return fail(found.error());
   if (!found || !found->entry || found->entry->kind != EntryKind::directory) return std::nullopt;
   return found->entry->capability;
+}
+
+Result<std::optional<PlaceKey>> DeclaredOutputs::key_at(const std::string& path) {
+  const size_t name = path.rfind('/') + 1;
+  const std::optional<Capability> folder = WICK_TRY(folder_at(path.substr(0, name)));
+  if (!folder) return std::nullopt;
+  return PlaceKey(folder->object, path.substr(name));
 }
 
 Result<std::set<std::string>> DeclaredOutputs::spellings_of(const std::string& path) {
@@ -214,14 +240,9 @@ Result<void> DeclaredOutputs::remove(const Place& hidden) {
     return {};
   }
   const Entry old = found->second;
-  // A new mode or time gives the same file another version.
-  const auto is_old = [&](const Entry& entry) {
-    return entry.kind == old.kind && entry.capability.object == old.capability.object &&
-           entry.content == old.content;
-  };
   for (const Instant deadline = client_.deadline();;) {
     const std::optional<Entry> current = WICK_TRY(committer_.current(hidden.target()));
-    if (!current || !is_old(*current)) return {};
+    if (!current || !has_same_bytes(*current, old)) return {};
     const Result<Entry> removed =
         committer_.change(hidden.target(), Removal::any, {.if_version = current->version});
     if (removed) return {};

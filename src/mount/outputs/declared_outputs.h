@@ -1,7 +1,10 @@
-// Rule 2: the names that other machines see change only once the attempt has succeeded.
+// A job's declared outputs, which other machines see change only once the attempt has succeeded.
 //
 // What is written or moved to such a name stays a draft, which `Drafts` holds. A removal is noted here, and
 // hides the servers' entry from the job. So does the removal of a directory with nothing but hidden entries.
+//
+// An output is a *log* from its first open for appending until it is changed in any other way. Meanwhile it
+// is not covered, and so is a file like any other.
 //
 // A link gives a folder several paths, so an output is known by its folder as well as by its path.
 #pragma once
@@ -21,8 +24,8 @@ namespace wick::mount {
 // Whether it is a draft that differs from its name's saved version in more than its mode and time.
 bool has_new_bytes(const Inode& inode);
 
-// Whether an output with this name may be declared only because a database is.
-bool is_journal(std::string_view name);
+// A new mode or time gives the same bytes another version.
+bool has_same_bytes(const Entry& one, const Entry& other);
 
 class DeclaredOutputs {
  public:
@@ -33,6 +36,7 @@ class DeclaredOutputs {
   void declare(std::span<const std::string> paths, const MountedFolders& mounts);
   // Adds a path that an output has been found to lead to. False if it is known.
   bool add(const std::string& path);
+  bool has_logs() const { return !logs_.empty(); }
   bool empty() const { return paths_.empty(); }
   // Finds out which declared paths lead to the place now. Call it before a change there. Blocks only if an
   // output has that name and another path.
@@ -43,17 +47,25 @@ class DeclaredOutputs {
   Result<void> check_not_moved(const Place& place);
   // Whether an output has this last name, so that a declared path may lead to it now or later.
   bool may_cover(const std::string& name) const { return paths_by_name_.contains(name); }
+  // Whether this name is declared because a database is.
+  bool is_journal(const std::string& name) const;
   // Keeps the shared index from hiding a lookup of an output.
   void keep_from(IndexFeeder& index) const;
   bool covers(const Place& place) const {
-    return paths_by_name_.contains(place.name) &&
+    return paths_by_name_.contains(place.name) && !is_log(place) &&
            (recognised_.contains(place.key()) || paths_.contains(place.path()));
   }
+  bool is_log(const Place& place) const { return logs_.contains(place.key()); }
+  bool is_rewritten(const Place& place) const { return rewritten_.contains(place.key()); }
+  // For any open that can write. Never blocks.
+  void note_open(const Place& place, int flags);
+  void note_rewrite(const Place& place);
   // Whether a draft there waits for the job's outcome, as one in a hidden directory's place must too.
   bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
   // The place's own path, and the declared ones that were found to lead to it.
   std::vector<std::string> paths_to(const Place& place) const;
-  // The paths by which symlinks lead from this one to its file. Blocks, and fails only in an outage.
+  // These two block, and fail only in an outage. The second gives the paths by which symlinks lead to a file.
+  Result<std::optional<PlaceKey>> key_at(const std::string& path);
   Result<std::set<std::string>> spellings_of(const std::string& path);
 
   // `directory` is the object that the entry stands for, if it is one. Blocks.
@@ -87,6 +99,8 @@ class DeclaredOutputs {
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
   std::map<PlaceKey, std::vector<std::string>> recognised_;
+  std::set<PlaceKey> logs_;
+  std::set<PlaceKey> rewritten_;  // These can never be logs again.
   std::map<PlaceKey, Place> hidden_;
   std::map<PlaceKey, Entry> when_hidden_;  // What the servers had then, if it was no directory.
   std::map<uint64_t, Place> removed_;      // Where each hidden directory was, by its object number.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mount/outputs/idle_databases.h"
 #include "mount/outputs/patience.h"
 #include "protocol/claim_limits.h"
 #include "protocol/descriptor.h"
@@ -35,8 +36,13 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   if (!command_succeeded) return {};
   const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
   WICK_TRY(tree_.open_changes.settle());
-  WICK_TRY(tree_.dropped_outputs.check_not_moved_back(tree_.drafts.held_files()));
-  if (!verdict(held)) return {};
+  // The processor asks the servers about logs.
+  if (tree_.outputs.has_logs()) tree_.drafts.wait_for_releases();
+  const auto has_looked_at = [this](const std::string& path) {
+    return outlast_outage(tree_.loop, [&] { return tree_.first_looks.has_looked_at(path); });
+  };
+  if (!verdict(held, has_looked_at)) return {};
+  WICK_TRY(tree_.dropped_outputs.check_afresh(tree_.drafts.held_files()));
   if (Result<void> published = publish_held(); !published) {
     // The folder's old outputs cannot be removed in the step that replaces it.
     return replaces_folder_ ? fail(Code::outcome_unknown, published.error().message) : published;
@@ -48,7 +54,7 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
 Result<HeldOutputs> Settlement::held_outputs() const {
   HeldOutputs held;
   // The job may have moved their folders since it changed them.
-  std::vector<Place> places;
+  std::vector<Place> places = tree_.first_looks.places();
   for (const InodeRef& inode : tree_.drafts.held_files())
     places.push_back({inode->parent, inode->entry.name});
   WICK_TRY(tree_.outputs.recognise_all(std::move(places)));
@@ -92,6 +98,8 @@ void Settlement::remove_emptied(const Inode& journal) {
 Result<void> Settlement::publish_held() {
   const std::vector<InodeRef> journals = empty_removed_journals();
   const std::vector<InodeRef> inodes = tree_.drafts.held_files();
+  const DatabaseLocks locks = WICK_TRY(keep_databases_idle(tree_, inodes));
+  WICK_TRY(tree_.first_looks.bind(inodes));
   // This commit decides whether the task has succeeded, so its answer is worth a long wait.
   if (!inodes.empty()) tree_.client.timeout = kPatienceWithOutputs;
   for (const InodeRef& inode : inodes) {
@@ -106,11 +114,7 @@ Result<void> Settlement::publish_held() {
   WICK_TRY(tree_.outputs.remove_hidden(""));
   tree_.output_times.stamp(inodes);
   tree_.moved_inputs.settle_with(inodes);
-  // A batch gets only one try.
-  const auto may_merge = [](const InodeRef& inode) { return inode->writing->can_follow_others(); };
-  if (tree_.behind.enabled() && std::ranges::none_of(inodes, may_merge) &&
-      tree_.behind.queued().save_outputs(inodes))
-    tree_.drafts.forget_held();
+  if (tree_.behind.enabled() && tree_.behind.queued().save_outputs(inodes)) tree_.drafts.forget_held();
   WICK_TRY(finish_behind());
   if (Result<void> published = publish_in_steps(tree_.drafts.held_files()); !published) {
     for (const InodeRef& inode : inodes) {

@@ -1,4 +1,4 @@
-// The end of a mount or a job: every draft is published or goes into the history. Rule 2 ends here.
+// The end of a mount or a job: every draft is published or goes into the history.
 #pragma once
 
 #include "mount/tree.h"

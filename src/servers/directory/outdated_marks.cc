@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/gates.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -118,7 +119,9 @@ bool clear_marks(Transaction& transaction, const stored::Step& step, stored::Dir
   if (before.marks().empty()) return put.builds_on() && was_outdated;
   stored::Marks left;
   for (const stored::Marks::Mark& mark : before.marks()) {
-    if (put.builds_on() && !is_made_good_by(transaction, mark, step)) *left.add_marks() = mark;
+    const bool is_obsolete = mark.has_trail() && is_open(Gate::outputs_as_moves, transaction.version());
+    if (put.builds_on() && !is_obsolete && !is_made_good_by(transaction, mark, step))
+      *left.add_marks() = mark;
   }
   const std::string key = key::marks(step.object(), step.name());
   if (left.marks().empty()) {

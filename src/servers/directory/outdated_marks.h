@@ -5,6 +5,9 @@
 // command. A marked name's entry says so too, and takes that along when it is renamed, linked, or removed and
 // restored. Older hard links do not say so, and the name therefore recognises them when they arrive. Anything
 // else that replaces the entry, removes it or sets its time clears all the marks.
+//
+// Only processors of release 0.4.0 give a command, or a trail. That is for a log, which is no longer held
+// back, so any save clears such a mark.
 #pragma once
 
 #include "protocol/directory.pb.h"

@@ -137,6 +137,7 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_end_unseen(entry.end_unseen());
   out.set_interim(entry.interim());
   out.set_link_set(entry.link().set());
+  out.set_is_output(entry.is_output());
   out.set_outdated(entry.outdated());
 }
 

@@ -348,12 +348,12 @@ Ending Process::run() {
 std::string Process::judge_files(Ending& ending, Threads& last_pass) {
   Result<void> found;
   Result<void> ready;
-  const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
+  const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held, const HasLookedAt& has_looked_at) {
     if (!held.empty() && held_output() > 0) last_pass.join();
     if (era_ && *era_ != present_era())
       kill(Ending::LOST, "the servers were recovered while it ran, so what it saved may be missing");
     if (killed_ || terminated_) return false;
-    found = check_outputs(held);
+    found = check_outputs(held, has_looked_at);
     if (found && !held.empty() && before_publishing_) ready = before_publishing_();
     const bool succeeded = found && ready && !killed_;
     publishes_outputs_ = succeeded && !held.empty();
@@ -386,7 +386,7 @@ auto Process::patiently(Read read, Instant deadline) const {
                [&](const Error& error) { return is_outage(error) && !killed_ && loop_.now() <= deadline; });
 }
 
-Result<void> Process::check_outputs(const HeldOutputs& held) const {
+Result<void> Process::check_outputs(const HeldOutputs& held, const HasLookedAt& has_looked_at) const {
   const Instant deadline = loop_.now() + kPatienceWithOutputs;
   return parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) -> Result<void> {
     const std::string& path = order_.outputs[i];
@@ -405,12 +405,14 @@ Result<void> Process::check_outputs(const HeldOutputs& held) const {
       if (outdated && !*outdated && !held.contains(link)) outdated = is_outdated(link, deadline);
     }
     if (!outdated) return missing("could not be checked: " + outdated.error().message);
-    if (*outdated) {
-      return missing(
-          "was written by an attempt that failed or is still running, and not again by this one; remove any "
-          "stamp "
-          "that says it is done, or touch it outside a job to accept the old version");
+    if (*outdated) return missing(kOutdated);
+    Result<bool> looked = has_looked_at(found->path);
+    for (const std::string& link : found->last_links) {
+      if (looked && !*looked) looked = has_looked_at(link);
     }
+    if (!looked) return missing("could not be checked: " + looked.error().message);
+    if (!*looked)
+      return missing("was neither written nor looked at; check where the command saves its result");
     return {};
   });
 }

@@ -77,7 +77,7 @@ class Process {
   void pace_output(bool taken);
   // Returns the line that names the unfinished ones.
   std::string judge_files(proto::Ending& ending, Threads& last_pass);
-  Result<void> check_outputs(const HeldOutputs& held) const;
+  Result<void> check_outputs(const HeldOutputs& held, const HasLookedAt& has_looked_at) const;
   // Whether an attempt has written that output without succeeding, and may have left a stamp.
   Result<bool> is_outdated(const std::string& path, Instant deadline) const;
   template <typename Read>
