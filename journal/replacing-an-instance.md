@@ -16,10 +16,14 @@ job, nothing but the thread tells them apart, and the newer one's changes must p
 
 **A wrong first draft** put the fence on when the instance began to serve. A successor in the same attempt then raised it while the job's mount still carried the older epoch, which would have failed the job for a line of its log. It goes on at registration.
 
-**No wait at all** but the lease would have let `FinishingInstances` go. It stays, because instances of 0.4.0 carry no fence, and because a workstation's mount carries none either: there the wait is the only protection besides a lock.
+**Mounts** are clients of their own. Leaving a workstation's out would have brought the lost seats back for any slow handler that opens files, so the instance tells its mounts by an `ioctl`.
+That replaced a first version's two messages to the gateway. A workstation's mount puts the fence only in the changes of that process and its descendants. At first it took the newest epoch among the ancestors, and the test,
+whose successor was the older instance's parent, saw ten changes of eleven pass. The nearest ancestor counts now.
+
+**No wait at all** but the lease would have let `FinishingInstances` go. It stays, because instances of 0.4.0 carry no fence, and because a handler that is about to finish should not fail.
 Its reports are now kept for each epoch, so a lost attempt's cannot hide a live instance's.
 
-**Cost.** A takeover after a crash or a pause makes one commit in each name group, and waits while any has no leader. A clean one costs nothing more. A handler that writes through a workstation's mount after 3 s is no longer awaited, and is not refused.
+**Cost.** A takeover after a crash or a pause makes one commit in each name group, and waits while any has no leader. A clean one costs nothing more. A `wick` command that a handler starts after 3 s is neither awaited nor refused.
 
 **A lost attempt's calls.** A generated stub has only a kernel, and its body is the user's message, so a field in each request would have missed services in C++. The epoch goes in the request's envelope instead, which covers the queue too.
 

@@ -6,6 +6,12 @@
 
 **Cause.** By reading: only changes carry a lock's claim. The mount answers reads until it has noticed the loss, and a reply waits only for a check of the clock.
 
-**Open.** It has not been tried. A reply would have to wait until the job's locks are confirmed. Their lease is not enough, since a fenced attempt's lock [goes at once](lost-attempt-keeps-its-locks.md).
+**Fix.** The processor notes each lock that the job uses while a handler runs. Before the reply leaves, it asks one name group whether any has been revoked, which all groups know before the lock goes to another.
 
-**Test.** None. It is a race between the mount's reads and its next confirmation, which no test has staged.
+**Options that lost.** The locks' lease is not enough, since a fenced attempt's lock [goes at once](lost-attempt-keeps-its-locks.md). Asking whether they are still on record fails calls whose lock was handed over in order.
+
+**Cost.** One round trip for each reply during which the job used a lock.
+
+**Open.** A service with a login of its own replies past its mount.
+
+**Test.** `UnderALock` in `tests/system/test_replaced_instances.py`. It stages the loss, and not the mixed read.

@@ -15,6 +15,7 @@
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/retries.h"
+#include "mount/fuse/serving_processes.h"
 #include "mount/locks/locks.h"
 #include "mount/mount.h"
 #include "mount/outputs/dropped_outputs.h"
@@ -41,6 +42,7 @@ struct Tree {
   KernelCache kernel_cache;
   KernelTurns kernel_turns;
   Client client;
+  ServingProcesses serving{client, processes};
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;
   Committer committer;

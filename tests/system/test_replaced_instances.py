@@ -1,8 +1,14 @@
-"""A job's service is replaced while a handler runs, which then writes through the job's mount."""
+"""A service is replaced, or loses a lock, while a handler runs that uses a mount."""
 
+import contextlib
+import fcntl
+import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import eventually
+from cluster import BUILD, ClusterTest, eventually, known_bug
+from mounts import Mount
 from test_gateway import PYTHON, WithPython
 
 import wick
@@ -27,6 +33,132 @@ service = wick.Service(wick.connect(), "key")
 print(service.capability(), flush=True)
 service.serve(handle)
 """
+
+# Operation 1 waits for a line, and then tries each kind of change. It answers with those that went through.
+CHANGE = """
+import os, subprocess, sys, wick
+def write(name, mode):
+    with open(name, mode) as file:
+        file.write("old")
+CHANGES = {"replace": lambda: write("state", "w"), "edit": lambda: write("state", "r+"),
+           "append": lambda: write("state", "a"), "create": lambda: write("fresh", "w"),
+           "truncate": lambda: os.truncate("state", 1), "chmod": lambda: os.chmod("state", 0o600),
+           "mkdir": lambda: os.mkdir("folder"), "link": lambda: os.symlink("state", "link"),
+           "child": lambda: subprocess.check_call(["cp", sys.executable, "state"]),
+           "rename": lambda: os.rename("state", "moved"), "remove": lambda: os.remove("state")}
+if sys.argv[2:]:
+    CHANGES = {"command": lambda: subprocess.run(sys.argv[2:], input=b"old", check=True)}
+def passes(change):
+    try:
+        return change() or True
+    except (OSError, subprocess.CalledProcessError):
+        return False
+def handle(object, rights, op, payload):
+    if op == 1:
+        print("held", flush=True)
+        input()
+        print([name for name, change in CHANGES.items() if passes(change)], flush=True)
+    return b"old"
+service = wick.Service(wick.connect(), sys.argv[1])
+print(service.capability(), flush=True)
+try:
+    service.serve(handle)
+except wick.Error:
+    os.mkdir("afterwards")
+"""
+
+# Operation 1 holds a lock until operation 2 comes. Neither reads nor writes, so nothing else notices a loss.
+LOCK = """
+import contextlib, fcntl, threading, wick
+told = threading.Event()
+def handle(object, rights, op, payload):
+    if op == 2:
+        told.set()
+        return b""
+    with contextlib.suppress(OSError), open("turn") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        if op == 1:
+            print("held", flush=True)
+            told.wait()
+    return b"answer"
+service = wick.Service(wick.connect(), "locking.key")
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
+
+class OnAWorkstation(ClusterTest):
+    def change_late(self, *command, pauses=False):
+        w = self.enterContext(wick.connect(self.cluster.dir, timeout=60))
+        threads = self.enterContext(ThreadPoolExecutor())
+        folder = self.enterContext(contextlib.closing(Mount(self.cluster, "w0"))).path / self._testMethodName
+        folder.mkdir()
+        key = self.cluster.scratch / folder.name
+        old = self.enterContext(subprocess.Popen([sys.executable, "-Bc", CHANGE, key, *command], cwd=folder,
+                                                 env=self.cluster.env, stdin=subprocess.PIPE,
+                                                 stdout=subprocess.PIPE, text=True))
+        self.addCleanup(old.kill)
+        service = old.stdout.readline().strip()
+        threads.submit(w.call, service, 1)
+        self.assertEqual(old.stdout.readline(), "held\n")
+        if pauses:
+            old.send_signal(signal.SIGSTOP)
+        w = self.enterContext(wick.connect(self.cluster.dir, timeout=60))
+        new = wick.Service(w, key)
+        self.addCleanup(new.stop)
+        threads.submit(new.serve, lambda *call: (folder / "state").write_text("new") and b"new")
+
+        def has_moved():
+            with contextlib.suppress(wick.Error):
+                return w.call(service, 2) == b"new"
+        eventually(has_moved)
+        old.send_signal(signal.SIGCONT)
+        passed = old.communicate("\n", timeout=120)[0]
+        self.assertEqual(passed, "[]\n")
+        self.assertEqual(w.read(f"/{folder.name}/state"), b"new")
+        self.assertEqual(sorted(each.name for each in folder.iterdir()), ["afterwards", "state"])
+        self.assertEqual((folder / "state").read_text(), "new")
+
+    def test_a_late_handler_changes_nothing_through_the_mount(self):
+        self.change_late()
+
+    def test_nor_does_one_that_was_paused(self):
+        self.change_late(pauses=True)
+
+    @known_bug("a command is a client of its own, and knows nothing of the instance that started it")
+    def test_nor_by_a_command(self):
+        self.change_late(BUILD / "wick", "put", "-", "/test_nor_by_a_command/state")
+
+
+class UnderALock(WithPython):
+    def test_a_handler_that_has_lost_its_lock_gives_no_answer(self):
+        w = self.enterContext(wick.connect(self.cluster.dir, timeout=120))
+        turn = self.enterContext(contextlib.closing(Mount(self.cluster, "w0"))).path / "software/turn"
+        turn.touch()
+        job = w.submit([PYTHON, "-Bc", LOCK], "/software", service=True)
+        self.addCleanup(job.kill)
+        service = eventually(job.logs).split()[0].decode()
+
+        def take_turn():
+            with open(turn) as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+        for _ in range(3):
+            self.assertEqual(w.call(service, 3), b"answer")
+            take_turn()
+        held = self.enterContext(ThreadPoolExecutor()).submit(w.call, service, 1)
+        eventually(lambda: b"held" in job.logs())
+        self.cluster.run("fault", "pause", "p0")
+        try:
+            take_turn()
+        finally:
+            self.cluster.run("fault", "resume", "p0")
+
+        def tell():
+            with contextlib.suppress(wick.Error, wick.OutcomeUnknown):
+                w.call(service, 2)
+            return held.done()
+        eventually(tell)
+        self.assertIsInstance(held.exception(), wick.OutcomeUnknown)
 
 
 class ReplacedInstances(WithPython):

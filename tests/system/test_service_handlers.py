@@ -6,11 +6,10 @@ import signal
 import subprocess
 import sys
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor
 from unittest import mock
 
-from cluster import ClusterTest, eventually, known_bug
-from mounts import Mount
+from cluster import ClusterTest, eventually
 
 import wick
 
@@ -175,16 +174,6 @@ class Handlers(ClusterTest):
         self.go.set()
         self.assertEqual(old.exception().code, "version_conflict")
         own.mkdir("/beside")
-
-    @known_bug("a workstation's mount knows nothing of the instance that writes through it")
-    def test_a_late_handler_changes_nothing_through_a_workstations_mount(self) -> None:
-        state = self.enterContext(contextlib.closing(Mount(self.cluster, "w0"))).path / "mounted"
-        self.occupy_all_handlers(then=lambda: state.write_text("old"))
-        self.serve(lambda *call: self.w.save("/mounted", b"new") and b"new")
-        self.assertEqual(self.w.call(self.capability, 0), b"new")
-        self.go.set()
-        wait(self.occupants)
-        self.assertEqual(self.w.read("/mounted"), b"new")
 
     def test_a_signal_that_lands_on_another_thread_is_handled(self) -> None:
         program = self.enterContext(subprocess.Popen([sys.executable, "-c", SIGNALS_A_THREAD, self.key],

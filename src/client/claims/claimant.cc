@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/claims/claims.h"
+#include "client/leases/output_gate.h"
 #include "platform/thread.h"
 #include "protocol/revoked_lock.h"
 
@@ -17,6 +18,8 @@ uint64_t random_claim_id(Loop& loop) {
 
 Client Claimant::for_client(Client client) {
   client.claimant = std::make_shared<Claimant>(client.session);
+  if (const auto& gate = client.login.gate; gate && gate->claimant.expired())
+    gate->claimant = client.claimant;
   return client;
 }
 
@@ -37,6 +40,7 @@ void Claimant::fence_operations(const Error& cause) {
 void Claimant::use_lock(uint64_t claim, bool in_use) {
   if (in_use) {
     locks_in_use_.insert(claim);
+    for (std::set<uint64_t>& used : watched_) used.insert(claim);
   } else {
     locks_in_use_.erase(claim);
   }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -80,6 +81,8 @@ class Claimant {
   uint64_t stored() const { return stored_; }
 
  private:
+  friend class LockWatch;
+
   Result<void> check_not_fenced() const;
   Result<void> send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
                           const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
@@ -90,6 +93,7 @@ class Claimant {
   Loop& loop_;
   uint64_t id_;
   std::set<uint64_t> locks_in_use_;
+  std::list<std::set<uint64_t>> watched_;  // For each `LockWatch`, the locks that have been in use during it.
   std::map<uint64_t, std::set<uint64_t>> in_doubt_;  // By lock: the marks of the changes in doubt.
   std::set<uint64_t> refused_;
   std::function<void()> notice_refusal_;

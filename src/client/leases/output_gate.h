@@ -28,6 +28,8 @@ class OutputGate {
   bool needs_check() const { return state_ == State::running; }
   bool shut() const { return state_ == State::shut; }
 
+  std::weak_ptr<Claimant> claimant;  // That of the process's mount, which holds its locks.
+
  private:
   enum class State : uint8_t { open, running, shut };
 

@@ -4,6 +4,7 @@
 
 #include "client/names/fences.h"
 #include "platform/encoding.h"
+#include "platform/thread.h"
 
 namespace wick {
 namespace {
@@ -26,6 +27,11 @@ std::shared_ptr<InstanceFences>& InstanceFences::of_this_thread() {
   return handled;
 }
 
+InstanceFences::Errand::Errand(InstanceFences& fences, std::function<void(InstanceFences&)> add_own)
+    : fences_(fences), thread_(&Thread::current()) {
+  fences.errands_[thread_] = std::move(add_own);
+}
+
 void InstanceFences::add(const Fence& fence) {
   uint64_t& epoch = epochs_[{fence.processor, fence.slot}];
   epoch = std::max(epoch, fence.epoch);
@@ -37,7 +43,12 @@ void InstanceFences::remove(const Fence& fence) {
 }
 
 void InstanceFences::put_in(proto::ChangeOrigin& origin) const {
-  for (const auto& [place, epoch] : epochs_)
+  InstanceFences all;
+  all.add_other_ports(*this);
+  if (const auto errand = errands_.empty() ? errands_.end() : errands_.find(&Thread::current());
+      errand != errands_.end())
+    errand->second(all);
+  for (const auto& [place, epoch] : all.epochs_)
     *origin.add_instances() = to_wire({place.first, place.second, epoch});
 }
 

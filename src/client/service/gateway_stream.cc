@@ -111,17 +111,16 @@ Result<Bytes> GatewayStream::read_outcome() {
   return fail(code_named(header->words.back()), std::move(*payload));
 }
 
-void tell_gateway(Loop& loop, std::string news, const std::optional<Fence>& instance) {
+void tell_gateway_of_replacement(Loop& loop) {
   constexpr Duration kPatience = 5s;
   auto* linux_loop = dynamic_cast<LinuxLoop*>(&loop);
   const char* path = std::getenv(kGatewayVariable);
   if (linux_loop == nullptr || path == nullptr) return;
-  if (instance) news += fmt::format(" {} {} {}", instance->processor, instance->slot, instance->epoch);
-  // A processor that does not answer is losing its attempts, which fences them.
+  // If this fails, the program is started again, and tells it then.
   Threads teller(loop);
   teller.spawn([&] {
     Result<GatewayStream> stream = GatewayStream::connect(*linux_loop, path);
-    if (stream && stream->write(news)) std::ignore = stream->read_outcome();
+    if (stream && stream->write("replaced")) std::ignore = stream->read_outcome();
   });
   teller.join(loop.now() + kPatience);
 }

@@ -8,7 +8,6 @@
 #include "platform/linux/descriptor.h"
 #include "wick/bytes.h"
 #include "wick/linux_loop.h"
-#include "wick/login.h"
 
 namespace wick {
 
@@ -45,8 +44,8 @@ class GatewayStream {
   Descriptor socket_;
 };
 
-// For a program that serves with a login of its own, whose gateway cannot see what becomes of its port.
+// For a program that serves with a login of its own, whose gateway cannot see that its job has lost the port.
 // Does nothing outside a job. Blocks, but not for long.
-void tell_gateway(Loop& loop, std::string news, const std::optional<Fence>& instance = std::nullopt);
+void tell_gateway_of_replacement(Loop& loop);
 
 }  // namespace wick

@@ -1,8 +1,8 @@
 #include "client/service/port_tenure.h"
 
 #include "client/names/fences.h"
-#include "client/service/gateway_stream.h"
 #include "client/service/running_attempts.h"
+#include "client/service/tell_mounts.h"
 #include "protocol/outage.h"
 #include "protocol/retry.h"
 #include "protocol/safety_times.h"
@@ -52,7 +52,7 @@ Result<void> PortTenure::take() {
   // A predecessor may share this session or job, whose other changes must outlast its fence.
   InstanceFences::of(client_).add(fence());
   for_handlers_->add(fence());
-  tell_gateway(client_.session.loop(), "took", fence());
+  tell_mounts(client_, InstanceNews::Kind::took_port, fence());
   for (uint64_t first = 0;;) {
     const proto::GenerationPage found = WICK_TRY(page(first, 0));
     for (int index = 0; index < found.objects_size(); ++index) {
@@ -125,7 +125,7 @@ void PortTenure::release() {
   is_released_ =
       !has_served_ ||
       locate_.release(client_.login.run_pass, tenure_, {loop.now() + kReleasePatience}).has_value();
-  if (is_released_) tell_gateway(loop, "left", fence());
+  tell_mounts(client_, is_released_ ? InstanceNews::Kind::released : InstanceNews::Kind::ended, fence());
 }
 
 // A job's mount may send what a handler wrote long afterwards, so a job keeps a fence that may have been

@@ -1,5 +1,6 @@
 #include "wick/user_service.h"
 
+#include "client/claims/lock_watch.h"
 #include "client/leases/leases.h"
 #include "client/leases/output_gate.h"
 #include "client/leases/passes.h"
@@ -155,7 +156,7 @@ class LeasedService final : public UserService {
       service.keep_generations_in(nullptr);
     });
     if (Result<void> taken = tenure_.take(); !taken) {
-      if (taken.error().code == Code::version_conflict) tell_gateway(session_.loop(), "replaced");
+      if (taken.error().code == Code::version_conflict) tell_gateway_of_replacement(session_.loop());
       return taken;
     }
     // In a shared kernel the newest listener gets every call, so an instance that is refused must not listen.
@@ -244,9 +245,13 @@ class LeasedService final : public UserService {
     const Result<Instant> admitted = start_by(call);
     if (!tenure_.held()) return fail(Code::not_here);
     if (!admitted) return fail(admitted.error());
+    const LockWatch locks(session_, gate_ ? gate_->claimant.lock() : nullptr);
     Result<Message> reply = run_handler(run, call);
     if (gate_ && (reply || reply.error().code == Code::handler_failed)) {
-      if (const Result<void> passed = gate_->pass(session_.loop().now() + kPatienceWithGate); !passed)
+      const Instant deadline = session_.loop().now() + kPatienceWithGate;
+      Result<void> passed = gate_->pass(deadline);
+      if (passed) passed = locks.confirm(deadline);
+      if (!passed)
         reply = fail(Code::outcome_unknown,
                      "the handler ran, but its reply is held back: " + passed.error().message);
     }

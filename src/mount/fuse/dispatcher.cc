@@ -92,6 +92,7 @@ void start_even_if_fenced(fuse_req_t raw, Operation&& operation, Arguments... ar
                        wait = wait_of(owner.tree.connection), ... arguments = std::move(arguments)] {
     Tree& tree = owner.tree;
     const Instant began = tree.loop.now();
+    const auto errand = tree.serving.errand_for(request->thread());
     const Result<void> outcome = operation(tree, *request, arguments...);
     if (!outcome) request->refuse(outcome.error());
     request->answer();
@@ -203,6 +204,13 @@ Result<void> save_everything(Tree& tree, Request& request) {
     if (inode->writing->spoiled() && inode->parent) return fail(inode->writing->failure());
   }
   WICK_TRY(outcome_of_changes(tree));
+  request.answer_with(fuse_ioctl_out{});
+  return {};
+}
+
+Result<void> hear_of_instance(Tree& tree, Request& request, const InodeRef& /*any*/,
+                              const InstanceNews& news) {
+  WICK_TRY(tree.serving.hear(request.thread(), news));
   request.answer_with(fuse_ioctl_out{});
   return {};
 }
@@ -475,8 +483,12 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return outcome_of_changes(tree);
     });
   };
-  on.ioctl = [](fuse_req_t raw, Id id, unsigned call, void*, fuse_file_info* file, unsigned, const void*,
-                size_t, size_t) {
+  on.ioctl = [](fuse_req_t raw, Id id, unsigned call, void*, fuse_file_info* file, unsigned,
+                const void* input, size_t size, size_t) {
+    if (InstanceNews news; call == kTellOfInstance && size == sizeof news) {
+      std::memcpy(&news, input, sizeof news);
+      return start_even_if_fenced(raw, hear_of_instance, inode_at(raw, id), news);
+    }
     if (call == kSaveEverything) return start(raw, save_everything);
     if (call == kConfirmLocks) return start_even_if_fenced(raw, confirm_locks, inode_at(raw, id));
     if ((call & ~kFlockBits) == kLockFolder && inode_at(raw, id)->directory)

@@ -6,6 +6,7 @@
 #include "client/claims/claimant.h"
 #include "protocol/gates.h"
 #include "servers/common/pass_check.h"
+#include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -159,12 +160,13 @@ Result<proto::Nothing> ClaimService::release(Call& /*call*/, const proto::ClaimI
 Result<proto::Confirmation> ClaimService::confirm(Call& call, const proto::ClaimIds& request) {
   if (request.ids_size() > kMostIds) return fail(Code::too_large, "too many claims are confirmed at once");
   WICK_TRY(names_.recalls().end_silence(request.claimant()));
-  return names_.group().query([&](View& /*view*/) -> Result<proto::Confirmation> {
+  return names_.group().query([&](View& view) -> Result<proto::Confirmation> {
     proto::Confirmation reply;
     reply.set_era(names_.context().replicas.era());
     for (const uint64_t id : request.ids()) {
       const stored::Claim* claim = names_.claims().find(id);
       claim != nullptr ? names_.recalls().heard_from(*claim, call.from) : reply.add_lost(id);
+      if (!check_lock(view, id)) reply.add_revoked(id);
     }
     reply.set_good_for(names_.recalls().good_for(request.claimant()).count());
     return reply;

@@ -9,7 +9,6 @@
 #include <set>
 
 #include "client/connect/text.h"
-#include "client/names/instance_fences.h"
 #include "client/service/calls_for_jobs.h"
 #include "platform/encoding.h"
 #include "servers/process/sandbox/relayed_service.h"
@@ -23,7 +22,6 @@ constexpr size_t kMaxConnections = 256;
 // More wait for a turn, since each may bring a large reply.
 constexpr size_t kMaxCalls = 64;
 constexpr size_t kMaxPorts = 8;
-constexpr size_t kMaxInstances = 256;
 constexpr Duration kPauseWithoutDescriptors = 100ms;
 constexpr Duration kPatienceWithPorts = 1s;
 
@@ -113,29 +111,11 @@ class LinuxGateway final : public Gateway {
       } else if (words[0] == "replaced" && words.size() == 1) {
         told_of_replacement_ = true;
         WICK_TRY(stream.write("ok"));
-      } else if ((words[0] == "took" || words[0] == "left") && words.size() == 4) {
-        WICK_TRY(note_instance(words));
-        WICK_TRY(stream.write("ok"));
       } else {
-        return fail(
-            Code::invalid,
-            "the gateway knows `call`, `capability`, `serve`, `handle`, `took`, `left` and `replaced`");
+        return fail(Code::invalid,
+                    "the gateway knows `call`, `capability`, `serve`, `handle` and `replaced`");
       }
     }
-  }
-
-  // A fence can only have changes refused, so the job's word is enough.
-  Result<void> note_instance(const std::vector<std::string>& words) const {
-    Fence fence;
-    WICK_TRY(read_number(words[1], fence.processor));
-    WICK_TRY(read_number(words[2], fence.slot));
-    WICK_TRY(read_number(words[3], fence.epoch));
-    InstanceFences& instances = *client_.login.instances;
-    if (words[0] == "left") return instances.remove(fence), Result<void>();
-    if (instances.size() >= kMaxInstances)
-      return fail(Code::no_space, fmt::format("a job's mount follows {} ports", kMaxInstances));
-    instances.add(fence);
-    return {};
   }
 
   Result<void> relay_call(const Header& header, GatewayStream& stream) {

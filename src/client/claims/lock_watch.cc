@@ -1,0 +1,39 @@
+#include "client/claims/lock_watch.h"
+
+#include "client/claims/claimant.h"
+#include "client/locate/locator.h"
+#include "protocol/claim.wick.h"
+#include "protocol/revoked_lock.h"
+
+namespace wick {
+namespace {
+
+constexpr int kMostAtOnce = 1024;
+
+}  // namespace
+
+LockWatch::LockWatch(Session& session, std::shared_ptr<Claimant> claimant)
+    : session_(session), claimant_(std::move(claimant)) {
+  if (claimant_) used_ = claimant_->watched_.insert(claimant_->watched_.end(), claimant_->locks_in_use_);
+}
+
+LockWatch::~LockWatch() {
+  if (claimant_) claimant_->watched_.erase(used_);
+}
+
+// Every name group knows of a revocation before the lock goes to another, so any one can be asked. A lease
+// would not do, since a lost attempt's locks go at once.
+Result<void> LockWatch::confirm(Instant deadline) const {
+  if (!claimant_) return {};
+  const std::set<uint64_t> used = *used_;
+  for (auto next = used.begin(); next != used.end();) {
+    proto::ClaimIds request;
+    while (next != used.end() && request.ids_size() < kMostAtOnce) request.add_ids(*next++);
+    const Port port = WICK_TRY(session_.locator().group_port(kFirstNameGroup, deadline));
+    const auto reply = WICK_TRY(proto::ClaimsStub(session_.kernel()).confirm({port}, request, {deadline}));
+    if (!reply.revoked().empty()) return fail(revoked_lock(reply.revoked(0)));
+  }
+  return {};
+}
+
+}  // namespace wick

@@ -1,0 +1,12 @@
+// A mount is a client of its own, so it must be told of the instance whose handlers write through it.
+#pragma once
+
+#include "protocol/instance_news.h"
+#include "wick/session.h"
+
+namespace wick {
+
+// Tells this process's mounts of the login's root, or its job's. Blocks, but not for long.
+void tell_mounts(const Client& client, InstanceNews::Kind kind, const Fence& instance);
+
+}  // namespace wick
