@@ -20,6 +20,7 @@ An output is a private copy that is moved into place if the name still has what 
 | When is an output a log? | Judged from the draft, or from the name's first open for appending | From the name. A log is then not declared at all as far as the rest of the mount knows, so the code for held logs could go |
 | How does a log that is then rewritten tell its own lines from others' changes? | Add up sizes, or note each own save | Note the saves. Sizes missed another's rewrite of the same length, such as a counter's |
 | How does a reader know that a version is a task's? | A pattern in the inode number, or a bit in the entry | The bit, from protocol 6. A pattern needs no new field, but some old random numbers would have it |
+| What becomes of a queued job whose tasks share an output? | Keep it declared, or not | Undeclared. Declared, five of six overlapping frames failed after an upgrade |
 | What clears an outdated mark? | Also the same command's success, as before, or only a fresh version | Only a fresh version. A retry that skipped its header and appended its tail cleared its own mark |
 
 ## What went wrong on the way

@@ -1,43 +1,32 @@
-// A task that is reported as failed has left its declared outputs as they were.
-#include <gtest/gtest.h>
+// Which outputs a job's tasks are given.
+#include <gmock/gmock.h>
 
-#include "client/connect/admin.h"
+#include "client/jobs/jobs_calls.h"
+#include "protocol/run.wick.h"
 #include "run/studio.h"
 
 namespace wick::test {
 namespace {
 
-TEST(Outputs, WhoseCommitGotNoAnswerLeaveTheOutcomeUnknown) {
+TEST(Outputs, TasksShareNoneAlthoughAnEarlierReleaseHasQueuedThemSo) {
   Studio::test({.processors = 1}, [](Studio& studio) {
-    const Capability job = studio.submit([](Execution& run) {
-      run.process.write_output([]() -> Result<void> { return fail(Code::outcome_unknown, "no answer"); });
-      return 0;
+    std::vector<std::string> declared;
+    Command command = studio.command([&](Execution& run) {
+      std::ranges::copy(run.process.plan().outputs(), std::back_inserter(declared));
+      return 7;
     });
-    EXPECT_CODE(studio.jobs().wait(job), Code::outcome_unknown);
-  });
-}
+    command.outputs = {"/latest", "/f{frame}"};
+    EXPECT_CODE(studio.jobs().submit(command, {.frames = "1-2"}), Code::invalid);
 
-TEST(Outputs, ChangeOnlyIfTheLogHasBeenSaved) {
-  Studio::test({.processors = 1}, [](Studio& studio) {
-    Client user = studio.cluster.client();
-    Admin admin = must(Admin::of(user));
-    user.login.file_pass = must(admin.add_account("printer", {ObjectKind::file_pass})).at(0);
-    for (const bool can_save : {true, false}) {
-      if (!can_save) must(admin.remove_account("printer"));
-      bool changed = false;
-      const Command command = studio.command([&](Execution& run) {
-        run.process.print(std::string(50'000, 'x'));
-        run.process.write_output([&] {
-          changed = true;
-          return Result<void>();
-        });
-        return 0;
-      });
-      const JobResult result = must(studio.jobs().wait(must(Jobs(user).submit(command))));
-      EXPECT_EQ(result.cause, can_save ? proto::Ending::EXITED : proto::Ending::NOT_SAVED);
-      EXPECT_EQ(changed, can_save);
-      EXPECT_EQ(result.out == std::string(50'000, 'x'), can_save);
-    }
+    const Client& client = studio.cluster.client();
+    proto::Submission submission;
+    *submission.mutable_process() = must(command.describe(client.login));
+    submission.set_frames("1-2");
+    submission.set_chunk(1);
+    const auto queued = must(proto::RunStub(client.session.kernel())
+                                 .submit(client.login.run_pass, submission, must(via_run_group(client))));
+    EXPECT_EQ(studio.status_of(must(Capability::from_wire(queued.capability()))), 7);
+    EXPECT_THAT(declared, testing::UnorderedElementsAre("/f1", "/f2"));
   });
 }
 

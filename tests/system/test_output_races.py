@@ -195,7 +195,8 @@ class OutputRacesTest(OutputTest):
 
     def test_a_new_output_keeps_nobody_from_its_name(self):
         for make in ("cp first list", "cp -p first list", "install -m644 first list", "cp -pn first list",
-                     "set -C; cat first > list", "cp first t; sync t; mv t list", "cp first t; mv -n t list"):
+                     "set -C; cat first > list", "cp first t; sync t; mv t list", "cp first t; mv -n t list",
+                     python('open("list", "x")') + "; cat first >> list"):
             for other in ("cp other list", "mv other list", "install other list",
                           "rm -f list; set -C; : > list"):
                 self.story("printf first > first; printf other > other", make, other, fails=True)

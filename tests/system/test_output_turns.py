@@ -62,6 +62,12 @@ class OutputTurns(OutputTest):
         self.job("stat list; printf theirs > list")
         self.assertEqual(shell("printf later > list; cat list", self.b), "later")
 
+    def test_a_read_does_not_count_once_the_machine_has_itself_replaced_that_version(self):
+        for change in "rm list", "printf own > list", "printf own > t; mv t list":
+            self.clear(f"{OLD}; cat list; {change}")
+            self.job("printf new > list", "--output=list")
+            self.assertEqual(shell("printf later > list; cat list", self.a), "later", change)
+
     def test_a_task_that_declares_it_need_not_read_it_again(self):
         self.clear(OLD)
         for turn in range(4):

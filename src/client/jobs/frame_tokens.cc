@@ -232,26 +232,6 @@ Result<void> check_argument(const FramedCommand& command, std::string_view argum
   return {};
 }
 
-// A pattern that lacks the frame shows in the first two tasks, so a huge job need not be gone through.
-Result<void> check_own_outputs(std::span<const std::string> patterns, std::span<const Chunk> chunks) {
-  constexpr size_t kMostCompared = 100'000;
-  std::map<std::string, size_t> tasks;
-  for (size_t task = 0; task < chunks.size() && (task < 2 || tasks.size() < kMostCompared); ++task) {
-    for (const std::string& pattern : patterns) {
-      for (const std::string& path : outputs_of(pattern, chunks[task])) {
-        const auto known = tasks.emplace(normal_path(path), task).first;
-        if (known->second == task) continue;
-        return fail(
-            Code::invalid,
-            fmt::format("frames {} and {} would both have the output {}; put {{frame}} in its name, or "
-                        "leave a file that they share undeclared",
-                        chunks[known->second].first, chunks[task].first, quoted_name(path)));
-      }
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 std::string with_frames(std::string_view text, Chunk chunk, Spellings spellings) {
@@ -270,6 +250,27 @@ std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk, Spell
     paths.push_back(replaced(pattern, chunk, static_cast<int32_t>(frame), spellings));
   }
   return paths;
+}
+
+// A pattern that lacks the frame shows in the first two tasks, so a huge job need not be gone through.
+Result<void> check_own_outputs(std::span<const std::string> patterns, std::span<const Chunk> chunks) {
+  constexpr size_t kMostCompared = 100'000;
+  std::map<std::string, size_t> tasks;
+  for (size_t task = 0; task < chunks.size(); ++task) {
+    for (const std::string& pattern : patterns) {
+      if (tasks.size() >= kMostCompared) return {};
+      for (const std::string& path : outputs_of(pattern, chunks[task])) {
+        const auto known = tasks.emplace(normal_path(path), task).first;
+        if (known->second == task) continue;
+        return fail(
+            Code::invalid,
+            fmt::format("frames {} and {} would both have the output {}; put {{frame}} in its name, or "
+                        "leave a file that they share undeclared",
+                        chunks[known->second].first, chunks[task].first, quoted_name(path)));
+      }
+    }
+  }
+  return {};
 }
 
 Result<void> check_frame_tokens(const FramedCommand& command, std::span<const Chunk> chunks) {

@@ -23,6 +23,9 @@ bool is_for_each_frame(std::string_view pattern);
 std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk,
                                     Spellings spellings = Spellings::all);
 
+// Refuses outputs that two tasks would share.
+Result<void> check_own_outputs(std::span<const std::string> patterns, std::span<const Chunk> chunks);
+
 struct FramedCommand {
   std::span<const std::string> arguments;
   std::span<const std::string> outputs;

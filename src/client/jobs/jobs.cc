@@ -5,6 +5,7 @@
 
 #include "client/connect/admin.h"
 #include "client/jobs/each.h"
+#include "client/jobs/frame_tokens.h"
 #include "client/jobs/frames.h"
 #include "client/jobs/jobs_calls.h"
 #include "client/jobs/shows.h"
@@ -99,6 +100,8 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
   *submission.mutable_process() = WICK_TRY(command.describe(client_.login));
   WICK_TRY(check_descriptor(submission.process()));
   WICK_TRY(check_dots(client_, command.root.value_or(client_.login.root), command.cwd));
+  if (!command.outputs.empty() && !options.frames.empty())
+    WICK_TRY(check_own_outputs(command.outputs, WICK_TRY(parse_frames(options.frames, options.chunk))));
   submission.set_frames(options.frames);
   submission.set_chunk(options.chunk);
   submission.set_priority(options.priority);

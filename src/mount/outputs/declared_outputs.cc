@@ -57,9 +57,10 @@ bool DeclaredOutputs::is_journal(const std::string& name) const {
 }
 
 void DeclaredOutputs::note_open(const Place& place, int flags) {
-  if (place.parent && may_cover(place.name) && (flags & (O_APPEND | O_TRUNC)) == O_APPEND &&
-      !is_rewritten(place))
-    logs_.insert(place.key());
+  if (!place.parent || !may_cover(place.name)) return;
+  if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND && !is_rewritten(place)) logs_.insert(place.key());
+  // Nothing is reserved, so only the commit's condition keeps such a file exclusive.
+  if ((flags & (O_APPEND | O_EXCL)) == O_EXCL) note_rewrite(place);
 }
 
 void DeclaredOutputs::note_rewrite(const Place& place) {

@@ -1,8 +1,10 @@
 #include "mount/outputs/old_reads.h"
 
 #include <fmt/format.h>
+#include <syslog.h>
 #include <xxhash.h>
 
+#include "mount/fuse/detached.h"
 #include "mount/tree.h"
 
 namespace wick::mount {
@@ -17,10 +19,10 @@ uint64_t digest_of(const Place& place) {
 
 }  // namespace
 
-const OldReads::Read* OldReads::find(const Place& place) const {
+OldReads::Read* OldReads::find(const Place& place) {
   if (!place.parent) return nullptr;
   const uint64_t digest = digest_of(place);
-  for (const Reads* reads : {&newer_, &older_}) {
+  for (Reads* reads : {&newer_, &older_}) {
     if (const auto read = reads->find(digest); read != reads->end())
       return tree_.loop.now() < read->second.when + kMemory ? &read->second : nullptr;
   }
@@ -48,6 +50,17 @@ void OldReads::note_read(const Inode& file) {
   newer_[digest_of(place)] = {file.entry.capability.object, file.entry.version, now};
 }
 
+void OldReads::forget(const Place& place) {
+  for (Reads* reads : {&newer_, &older_}) reads->erase(digest_of(place));
+}
+
+Result<void> OldReads::check_replacing(const Place& place) {
+  if (const Read* read = find(place); read != nullptr && read->is_replaced) forget(place);
+  WICK_TRY(check(place));
+  if (Read* read = find(place)) read->is_replaced = true;
+  return {};
+}
+
 Result<void> OldReads::check(const Place& place) {
   // A task's own outputs are checked before they are published.
   if (find(place) == nullptr || tree_.outputs.covers(place)) return {};
@@ -55,10 +68,14 @@ Result<void> OldReads::check(const Place& place) {
       WICK_TRY(tree_.committer.lookup(tree_.client, directory_of(place), place.name)).value;
   const Read* read = find(place);
   if (read == nullptr || !saved || !saved->is_output || saved->capability.object == read->object) return {};
-  for (Reads* reads : {&newer_, &older_}) reads->erase(digest_of(place));
-  return fail(Code::io, fmt::format("a task has replaced {} since it was read here; read it again, or repeat "
-                                    "the change to undo that task's output",
-                                    quoted_name(place.path())));
+  forget(place);
+  const std::string why = fmt::format(
+      "a task has replaced {} since it was read here; read it again, or repeat the change to undo that "
+      "task's output",
+      quoted_name(place.path()));
+  if (!tree_.processes.for_job())
+    run_detached(tree_.loop, Instant(), [why] { syslog(LOG_WARNING, "%s", why.c_str()); });
+  return fail(Code::io, why);
 }
 
 }  // namespace wick::mount

@@ -18,7 +18,9 @@ class OldReads {
   // For an open that can read. If false, Linux must drop its pages, so that `note_read` hears of any read.
   bool note_open(const Inode& file, bool writes);
   void note_read(const Inode& file);
-  // Before the name's file is emptied, replaced or removed. Blocks only if it has been read here.
+  // Before the name's file is emptied, replaced or removed, and before the close of a draft that replaces it.
+  // These block only if it has been read here.
+  Result<void> check_replacing(const Place& place);
   Result<void> check(const Place& place);
 
  private:
@@ -26,10 +28,12 @@ class OldReads {
     uint64_t object = 0;
     uint64_t version = 0;
     Instant when = {};
+    bool is_replaced = false;  // By this mount, so only the close of that change is still checked.
   };
   using Reads = std::unordered_map<uint64_t, Read>;  // By a digest of the place.
 
-  const Read* find(const Place& place) const;
+  Read* find(const Place& place);
+  void forget(const Place& place);
 
   Tree& tree_;
   // When the newer is full or old, it takes the place of the other.

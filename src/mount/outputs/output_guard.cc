@@ -94,7 +94,7 @@ Result<void> before_rewrite(Tree& tree, const Place& place) {
 
 Result<void> before_replacing(Tree& tree, const Place& place) {
   WICK_TRY(before_rewrite(tree, place));
-  return tree.old_reads.check(place);
+  return tree.old_reads.check_replacing(place);
 }
 
 Result<void> before_write(Tree& tree, const Inode& file, const Write& write) {

@@ -49,7 +49,11 @@ void apply_frames(proto::Descriptor& process, const Job& job, uint32_t task) {
   for (std::string& argument : *process.mutable_arguments())
     argument = with_frames(argument, chunk, spellings);
   for (const std::string& pattern : std::exchange(*process.mutable_outputs(), {})) {
-    for (std::string& path : outputs_of(pattern, chunk, spellings)) process.add_outputs(std::move(path));
+    std::vector<std::string> paths = outputs_of(pattern, chunk, spellings);
+    // Release 0.4.0 let tasks share an output. Declared, it would now fail all those that overlap.
+    if (job.chunks().size() > 1 && paths == outputs_of(pattern, job.chunks()[task == 0 ? 1 : 0], spellings))
+      continue;
+    for (std::string& path : paths) process.add_outputs(std::move(path));
   }
   process.add_environment(fmt::format("WICK_FRAME={}", chunk.first));
   process.add_environment(fmt::format("WICK_FRAME_END={}", chunk.last));
