@@ -9,7 +9,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
     : loop(loop),
       connection(connection),
       device(options.place ? options.place->device : ""),
-      processes(loop, options.proc_descriptor, options.for_job),
+      processes(loop, options.proc_descriptor, options.for_job, device),
       inodes(user.login.root, options.uid, options.gid),
       kernel_cache(loop, inodes, connection.session()),
       kernel_turns(processes, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
@@ -35,7 +35,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                     }),
       committer(client, claimed, claimed_names,
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
-      publisher(client, committer, kernel_cache, options.for_job),
+      publisher(client, committer, inodes, kernel_cache, options.for_job),
       drafts(client, processes, connection, inodes, publisher, kernel_turns, outputs, options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
@@ -44,8 +44,11 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
     first_looks.note_save(inode);
     tell_drafts(inode);
   };
+  client.claimant->on_name_wanted = std::bind_front(&Drafts::show_reserved, &drafts);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
 }
+
+Tree::~Tree() { client.claimant->on_name_wanted = nullptr; }
 
 }  // namespace wick::mount

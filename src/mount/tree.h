@@ -33,6 +33,7 @@ namespace wick::mount {
 
 struct Tree {
   Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Connection& connection);
+  ~Tree();
 
   LinuxLoop& loop;
   Connection& connection;

@@ -80,6 +80,9 @@ class Claimant {
   void note_stored() { ++stored_; }
   uint64_t stored() const { return stored_; }
 
+  // Called before another is refused a name that this party has reserved, if it is set. It may block.
+  std::function<void(const Capability& directory, const std::string& name)> on_name_wanted;
+
  private:
   friend class LockWatch;
 

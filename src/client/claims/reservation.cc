@@ -1,6 +1,7 @@
 #include "client/claims/reservation.h"
 
 #include "client/claims/claim.h"
+#include "client/claims/claimant.h"
 #include "client/names/name_calls.h"
 
 namespace wick {
@@ -8,9 +9,12 @@ namespace {
 
 class ClaimedName final : public Reservation {
  public:
-  ClaimedName(const Client& client, std::function<void()> on_recall)
-      : claim(client, {[this, on_recall = std::move(on_recall)](const proto::RecallRequest&) {
+  ClaimedName(const Client& client, const Target& target, std::function<void()> on_recall)
+      : claim(client, {[this, target, claimant = client.claimant,
+                        on_recall = std::move(on_recall)](const proto::RecallRequest& request) {
                 if (on_recall && !given_up_) on_recall();
+                if (request.for_change() && !given_up_ && claimant && claimant->on_name_wanted)
+                  claimant->on_name_wanted(target.start, target.names.back());
                 return Claim::answer(given_up_ ? proto::RecallReply::RELEASED : proto::RecallReply::KEPT);
               }}) {}
 
@@ -39,7 +43,7 @@ Result<std::unique_ptr<Reservation>> reserve_name(const Client& client, const Ta
   const std::string& name = target.names.back();
   WICK_TRY(check_name(name));
   const bool hides = on_recall != nullptr;
-  auto reservation = std::make_unique<ClaimedName>(client, std::move(on_recall));
+  auto reservation = std::make_unique<ClaimedName>(client, target, std::move(on_recall));
   proto::ChangeRequest request;
   proto::NameEdit& edit = *request.add_edits();
   edit.set_name(name);

@@ -100,8 +100,7 @@ bool Claimer::claim_name(const Inode& inode) {
   const Writing& writing = *inode.writing;
   if (tree_.claimed.includes(directory.object) || !directory.allows(kRead)) return false;
   // Other machines add to a log too, so its name would only be recalled.
-  if (writing.writers.is_log() || writing.is_merged()) return false;
-  if (writing.pending_version) return false;
+  if (writing.is_log || writing.is_merged()) return false;
   if (writing.reservation) return tree_.claimed_names.find_open(directory, place.name) != nullptr;
   // If the name is still as this mount knows it, nothing that another machine does can make the save fail.
   const auto known = writing.hides_entry ? std::nullopt : std::optional(inode.entry.version);
@@ -119,7 +118,7 @@ void Claimer::expect_close(const InodeRef& inode) {
   if (!tree_.drafts.may_publish(*inode) || inode->writing->reservation) return;
   inode->writing->close_expected = true;
   const InodeRef parent = inode->parent;
-  if (!inode->writing->writers.is_log())
+  if (!inode->writing->is_log)
     note_write({parent, inode->entry.name},
                inode->entry.version != 0 ? Habits::Write::REPLACES : Habits::Write::CREATES);
   if (tree_.claimed.includes(parent->entry.capability.object)) return;

@@ -131,7 +131,6 @@ bool QueuedDrafts::save(Inode& inode) {
   const Place place = {inode.parent, inode.entry.name};
   const ClaimedRef claimed = tree_.claimed.find_open(directory_of(place));
   writing.become(DraftState::queued);
-  writing.was_log = writing.writers.is_log();
   queue_.uploads().add(inode.shared_from_this());
   add_save(place, claimed, inode, writing.reservation ? kReservedDelay : Duration());
   return true;
@@ -276,7 +275,6 @@ bool QueuedDrafts::move(const Place& from, const InodeRef& draft, const Place& t
   take_out(from, *draft);
   draft->entry.version = 0;
   draft->writing->hides_entry = true;
-  draft->writing->interim_version = 0;
   add_save(to, claimed, *draft, {});
   return true;
 }
@@ -292,7 +290,8 @@ bool QueuedDrafts::reopen(Inode& inode) {
 }
 
 // Null unless the inode is a small draft in the open batch, before the copy and after it.
-std::unique_ptr<Draft> QueuedDrafts::copy_queued(Inode& inode, size_t size) {
+std::unique_ptr<Draft> QueuedDrafts::copy_queued(Inode& inode) {
+  const uint64_t size = inode.entry.size;
   const std::shared_ptr<Writing> writing = inode.writing;
   const auto is_queued = [&] {
     const Subject there = inode.parent ? subject_at({inode.parent, inode.entry.name}) : Subject{false};
@@ -308,11 +307,11 @@ std::unique_ptr<Draft> QueuedDrafts::copy_queued(Inode& inode, size_t size) {
   return is_queued() && writing->closed_as == closed_as ? std::move(copy) : nullptr;
 }
 
-bool QueuedDrafts::set_aside(Inode& inode, bool emptied) {
-  std::unique_ptr<Draft> draft = copy_queued(inode, emptied ? 0 : inode.entry.size);
+bool QueuedDrafts::set_aside(Inode& inode, bool appends) {
+  std::unique_ptr<Draft> draft = copy_queued(inode);
   if (!draft || inode.handles > 0 || inode.writing->reservation) return false;
   const Place place = {inode.parent, inode.entry.name};
-  if (emptied && inode.entry.size > 0) {
+  if (!appends && inode.entry.size > 0) {
     if (!rests_on_claim(place)) return false;
     save_at(place).is_emptied = true;
   }
@@ -326,13 +325,15 @@ bool QueuedDrafts::set_aside(Inode& inode, bool emptied) {
   // Lookups find the last at a name.
   tree_.inodes.move(inode, place.parent, place.name);
   give_draft(inode, std::move(draft));
+  // It keeps its time unless it is written.
+  inode.time_set = true;
   inode.writing->hides_entry = older->writing->hides_entry;
   return true;
 }
 
 void QueuedDrafts::give_draft(Inode& inode, std::unique_ptr<Draft> draft) {
   inode.entry.size = draft->size();
-  inode.writing = std::make_shared<Writing>(Writers(tree_.processes, inode.number), inode.entry.size);
+  inode.writing = std::make_shared<Writing>(inode.entry.size);
   inode.writing->draft = std::move(draft);
   inode.writing->has_saved_bytes = false;
   inode.writing->become(DraftState::changed);
@@ -341,7 +342,7 @@ void QueuedDrafts::give_draft(Inode& inode, std::unique_ptr<Draft> draft) {
 // Programs link a temporary file to its name and then remove it, as a rename that replaces nothing. If the
 // batch goes in between, each name is saved with its own copy of the bytes.
 InodeRef QueuedDrafts::link(Inode& inode, const Place& place, const ClaimedRef& claimed) {
-  std::unique_ptr<Draft> copy = copy_queued(inode, inode.entry.size);
+  std::unique_ptr<Draft> copy = copy_queued(inode);
   if (!copy || inode.parent != place.parent || tree_.claimed.find_open(directory_of(place)) != claimed)
     return nullptr;
   const Place source = {inode.parent, inode.entry.name};

@@ -31,9 +31,8 @@ class QueuedDrafts {
   // is taken back, and its reservation goes on standing for it.
   bool reopen(Inode& inode);
   // Otherwise its bytes stay queued under another inode, until the new ones take their place or
-  // replace them. The inode gets
-  // a new draft, which is empty or else a copy. The caller must then open it without blocking.
-  bool set_aside(Inode& inode, bool emptied);
+  // replace them. The inode gets a copy. The caller must then open it without blocking.
+  bool set_aside(Inode& inode, bool appends);
 
   // Whether the queued draft there can give its name to another in the same batch.
   bool may_pass_on(const Place& place);
@@ -56,7 +55,7 @@ class QueuedDrafts {
   void let_pass(const Place& place, Batch::Save::Fate fate);
   bool may_take_out(const Place& place);
   void take_out(const Place& place, Inode& draft);
-  std::unique_ptr<Draft> copy_queued(Inode& inode, size_t size);
+  std::unique_ptr<Draft> copy_queued(Inode& inode);
   void give_draft(Inode& inode, std::unique_ptr<Draft> draft);
 
   Tree& tree_;

@@ -94,14 +94,6 @@ Result<std::unique_ptr<Reservation>> Committer::reserve(const Target& target,
   return send({}, [&] { return reserve_name(client_, target, std::move(on_recall)); });
 }
 
-Result<Entry> Committer::publish(PendingVersion& pending, const Target& target, const NameOptions& options) {
-  claimed_names_.give_back_soon(target.start, target.names.front());
-  Entry entry = WICK_TRY(send({target.start}, [&] { return pending.publish(options); }));
-  claimed_.changed(target.start, target.names.front(), &entry);
-  claimed_.set_time(target.start.object, wall_time());
-  return entry;
-}
-
 void Committer::claim(std::span<const WantedClaim> wanted) {
   if (wanted.empty()) return static_cast<void>(begin_change());
   Loop& loop = client_.session.loop();

@@ -7,7 +7,6 @@
 #include <memory>
 #include <span>
 
-#include "client/claims/pending_version.h"
 #include "client/names/name_cache.h"
 #include "mount/behind/claimed_directories.h"
 #include "mount/behind/claimed_names.h"
@@ -30,12 +29,6 @@ class Committer {
                                                            const Target& to);
   Result<std::unique_ptr<Reservation>> reserve(const Target& target,
                                                std::function<void()> on_recall = nullptr);
-  std::unique_ptr<PendingVersion> pending_version(const Target& target, std::function<void()> on_recall) {
-    claimed_names_.give_back_soon(target.start, target.names.front());
-    return std::make_unique<PendingVersion>(client_, target, std::move(on_recall));
-  }
-
-  Result<Entry> publish(PendingVersion& pending, const Target& target, const NameOptions& options);
 
   // These two are as in `ClaimedDirectories`. Even with none wanted, `claim` waits for those that are being
   // taken.

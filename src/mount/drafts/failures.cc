@@ -9,6 +9,7 @@ namespace {
 
 // How long a job's report waits for the numbers of its unfinished versions.
 constexpr Duration kPatienceWithHistory = 5s;
+constexpr size_t kMostHeldNamed = 8;
 
 }  // namespace
 
@@ -27,16 +28,21 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
   writing.spoil(state, std::move(cause), place);
   inode.superseded = true;
   // Servers that have been silent for one timeout are told in the background.
-  if (is_outage(writing.failure())) {
-    writing.pending_version = nullptr;
-    writing.reservation = nullptr;
-  }
+  if (is_outage(writing.failure())) writing.reservation = nullptr;
   writing.let_go_of_name();
   return writing.failure();
 }
 
 void Failures::note(const Error& cause) {
   if (for_job_ && !first_) first_ = cause;
+}
+
+void Failures::note_held(Inode& inode) {
+  const InodeRef file = inode.shared_from_this();
+  std::erase_if(held_, [&](const InodeRef& each) {
+    return each == file || !each->unpublished() || each->writing->fate != Fate::held;
+  });
+  if (held_.size() < kMostHeldNamed) held_.push_back(file);
 }
 
 void Failures::lose_change(const Error& cause) {
@@ -53,6 +59,13 @@ bool Failures::lets_output_pass() {
 std::string Failures::report() {
   std::string line =
       history_.report(for_job_ ? client_.session.loop().now() + kPatienceWithHistory : client_.deadline());
+  for (const InodeRef& file : held_) {
+    if (!file->parent || file->unpublished() || (file->writing && file->writing->spoiled())) continue;
+    line += fmt::format(
+        "{}{} appeared only when the task had succeeded, since a signal ended a process that had "
+        "it open",
+        line.empty() ? "" : ". ", quoted_name(Place{file->parent, file->entry.name}.path()));
+  }
   if (output_ != Output::withheld) return line;
   if (line.empty() && first_) line = first_->message;
   return line + ". What it printed after the failed change is not shown";

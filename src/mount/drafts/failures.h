@@ -19,6 +19,8 @@ class Failures {
   void keep(const Inode& inode) { history_.keep(inode); }
   // Fails the job for a cause that has spoiled no draft yet.
   void note(const Error& cause);
+  // For a file that a death has made wait for the job's outcome, which the report mentions.
+  void note_held(Inode& inode);
   // For a change that a job was told had been made. Nothing that the job did afterwards may be seen, so its
   // changes are refused and its output is withheld from now on. Never blocks.
   void lose_change(const Error& cause);
@@ -36,6 +38,7 @@ class Failures {
   HistoryKeeper history_;
   bool for_job_;
   std::optional<Error> first_;
+  std::vector<InodeRef> held_;  // The first few.
   Output output_ = Output::passes;
 };
 

@@ -28,38 +28,20 @@ Footing footing_on(const std::optional<Entry>& current, const Inode& inode) {
   if (!writing.merges() && (is_unchanged || is_own_start)) return Footing::as_it_is;
   if (!writing.draft || (current && (current->links > 1 || current->kind != EntryKind::file)))
     return Footing::none;
-  // A log that has been rotated goes on in its successor, even if it was not opened for appending.
-  if (writing.only_appended() || (meets_other_file && writing.interim_version != 0))
-    return Footing::by_appends;
-  return writing.edits && current && current->serial == inode.serial ? Footing::by_edits : Footing::none;
+  // Appends go to whatever the name has, and a new file is an edit of an empty one.
+  if (writing.only_appended() || inode.entry.version == 0) return Footing::replayed;
+  return is_version_of(current, inode.entry) && current->serial != 0 ? Footing::replayed : Footing::none;
 }
 
 bool is_ahead_of(const std::optional<Entry>& current, const Inode& inode) {
   const Writing& writing = *inode.writing;
-  if (current && writing.pending_version && writing.pending_version->is_ours(*current)) return true;
   // It will take the name in any case, so only another file goes before it, and only until its close.
   if (writing.takes_name() && (!current || writing.close_covered)) return true;
   if (inode.entry.version != 0 && !is_version_of(current, inode.entry)) return false;
   const Footing footing = footing_on(current, inode);
-  // A lookup has a log merged first.
-  return footing == Footing::by_appends ? writing.writers.is_log() : footing != Footing::none;
-}
-
-Result<void> add_lines(Draft& draft, Draft& lines, uint64_t from, uint64_t to) {
-  constexpr size_t kStep = 1 << 20;
-  for (uint64_t offset = from; offset < to; offset += kStep) {
-    const Bytes bytes = WICK_TRY(lines.read(offset, std::min<uint64_t>(kStep, to - offset)));
-    WICK_TRY(draft.write(draft.size(), bytes.view()));
-  }
-  return {};
-}
-
-Result<std::unique_ptr<Draft>> with_appends(const Client& client, const std::optional<Entry>& base,
-                                            Draft& lines, uint64_t from) {
-  const std::optional<File> file = base.transform(&Entry::file);
-  std::unique_ptr<Draft> merged = Files(client).draft(file ? &*file : nullptr);
-  WICK_TRY(add_lines(*merged, lines, from, lines.size()));
-  return merged;
+  // A lookup brings the draft up to date first. One that nobody has written yet has nothing to show.
+  return footing == Footing::replayed ? writing.is_log || !writing.changes().empty()
+                                      : footing != Footing::none;
 }
 
 }  // namespace wick::mount

@@ -21,16 +21,10 @@ bool has_bytes_of(const std::optional<Entry>& entry, const Entry& ours);
 bool replaces_only_own_file(const Inode& inode);
 
 // How a draft can follow the entry.
-enum class Footing : uint8_t { as_it_is, by_appends, by_edits, none };
+enum class Footing : uint8_t { as_it_is, replayed, none };
 Footing footing_on(const std::optional<Entry>& current, const Inode& inode);
 
 // Whether a lookup that gives the draft shows that entry or something newer.
 bool is_ahead_of(const std::optional<Entry>& current, const Inode& inode);
-
-// Adds the lines between those offsets to the draft's end. Blocks.
-Result<void> add_lines(Draft& draft, Draft& lines, uint64_t from, uint64_t to);
-// A new draft, of the base and then the lines from that offset on. Blocks.
-Result<std::unique_ptr<Draft>> with_appends(const Client& client, const std::optional<Entry>& base,
-                                            Draft& lines, uint64_t from);
 
 }  // namespace wick::mount

@@ -1,4 +1,5 @@
-// Rule 3: publishes the open logs as they grow, and shows their readers what other machines have added.
+// Publishes open logs, and other files that have only grown, while they are written. It also shows a log's
+// readers what other machines have added.
 #pragma once
 
 #include <set>

@@ -136,10 +136,10 @@ void HistoryKeeper::keep(const Inode& inode) {
                      .draft = writing.draft,
                      .hold = writing.hold,
                      .homes = homes_of(writing.spoiled_at(), client_.login.root),
-                     .unsaved_from = writing.grown_from().value_or(0)};
+                     .unsaved_from = writing.changes().only_grow() ? writing.changes().base_size() : 0};
   work.entry.name = writing.spoiled_at().name;
   // A job may change no name after its end.
-  if (!for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&
+  if (!for_job_ && writing.is_log && writing.may_be_named_late && writing.draft &&
       may_pass(writing.failure()) && inode.parent == writing.spoiled_at().parent &&
       inode.entry.name == work.entry.name)
     work.late_log.emplace(inode);

@@ -1,4 +1,4 @@
-// Rule 1: a draft that is not published goes into its name's history, and is reported. Rule 3: a
+// A draft that is not published goes into its name's history, and is reported. A
 // workstation's log whose save was refused is saved after all, as a `LateLog`.
 //
 // The saving belongs to the session and not to the mount, so it outlasts a job that ends while the servers
@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "mount/drafts/writing.h"
+#include "wick/linux_loop.h"
 
 namespace wick::mount {
 

@@ -9,7 +9,7 @@ LateLog::LateLog(const Inode& log)
     : target_(log.target()),
       entry_(log.entry),
       draft_(log.writing->draft),
-      appended_from_(log.writing->grown_from()),
+      changes_(log.writing->changes()),
       unheard_(log.writing->unheard) {}
 
 Result<void> LateLog::save(const Client& client) {
@@ -26,9 +26,7 @@ Result<void> LateLog::save(const Client& client) {
 
 Result<void> LateLog::try_once(const Client& client) {
   const std::optional<UnheardSave::Try> done = unheard_ ? WICK_TRY(unheard_->ask(client)) : std::nullopt;
-  std::optional<uint64_t> from = appended_from_;
-  if (done) from = done->edited || done->emptied ? std::nullopt : std::optional(done->size);
-  if (done && from == draft_->size()) return {};
+  if (done && done->since.empty()) return {};
 
   const Result<Entry> found = Names(client).lookup(target_);
   if (!found && found.error().code != Code::not_found) return fail(found.error());
@@ -36,16 +34,16 @@ Result<void> LateLog::try_once(const Client& client) {
   last_seen_ = version_of(current);
   if (done) {
     unheard_.reset();
-    appended_from_ = from;
+    changes_ = done->since;
     entry_.version = std::max(entry_.version, kSomeVersion);
     if (is_version_of(current, entry_) && done->has_made(*current)) entry_.capability = current->capability;
   }
-  const bool fits = from ? is_version_of(current, entry_) : has_bytes_of(current, entry_);
+  const bool fits = changes_.only_grow() ? is_version_of(current, entry_) : has_bytes_of(current, entry_);
   if (current ? !fits || current->links > 1 : entry_.version != 0)
     return fail(Code::version_conflict, "its name has changed");
 
   const std::shared_ptr<Draft> whole =
-      from ? WICK_TRY(with_appends(client, current, *draft_, *from)) : draft_;
+      changes_.only_grow() ? WICK_TRY(changes_.replay(client, current, *draft_)) : draft_;
   const Upload upload = WICK_TRY(whole->upload());
   NameOptions options = {.if_version = version_of(current),
                          .mode = entry_.mode,

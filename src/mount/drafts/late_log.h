@@ -20,7 +20,7 @@ class LateLog {
   Target target_;
   Entry entry_;
   std::shared_ptr<Draft> draft_;
-  std::optional<uint64_t> appended_from_;  // Unless more has been done than adding to its end.
+  Changes changes_;
   std::optional<UnheardSave> unheard_;
   uint64_t last_seen_ = 0;  // The name's version.
 };

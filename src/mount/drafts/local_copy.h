@@ -1,4 +1,4 @@
-// The last resort of rule 1, for a draft that no history will take.
+// The last resort, for a draft that no history will take.
 #pragma once
 
 #include <filesystem>

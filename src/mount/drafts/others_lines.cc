@@ -2,7 +2,6 @@
 
 #include "client/files/file_cache.h"
 #include "client/files/open_file.h"
-#include "mount/fuse/open_files.h"
 
 namespace wick::mount {
 namespace {
@@ -29,21 +28,13 @@ Result<bool> starts_with(const Client& client, const File& whole, const File& st
   return end.view() == WICK_TRY(Files(client).read(whole, offset, start.size - offset)).view();
 }
 
-bool is_log_with_own_offset(const Inode& inode) {
-  const auto is_redirection = [](uint64_t handle) {
-    return (handle & kTruncatingHandle) != 0 && access_in(handle) == Access::write;
-  };
-  return inode.writing && inode.writing->writers.is_log() && !inode.write_handles.empty() &&
-         std::ranges::all_of(inode.write_handles, is_redirection);
-}
-
 bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole) {
   Writing& writing = *inode.writing;
-  WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
+  WICK_CHECK(writing.is_merged() && writing.changes().empty());
   // A follower's size and its writer's must agree.
   const bool is_read =
       !inode.readers.empty() || !std::ranges::all_of(inode.split_off, &std::weak_ptr<Inode>::expired);
-  if (!writing.same_lines || !writing.draft || !is_read || is_log_with_own_offset(inode)) return false;
+  if (!writing.same_lines || !writing.draft || !is_read) return false;
   const File had = writing.same_lines->file;
   if (theirs.size < had.size || theirs.size - had.size + writing.same_lines->unshown.size() > kMostShown)
     return false;
@@ -62,7 +53,7 @@ bool note_others_lines(const Client& client, Inode& inode, const File& theirs, c
 
 Result<std::optional<uint64_t>> show_others_lines(Inode& inode) {
   Writing& writing = *inode.writing;
-  WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
+  WICK_CHECK(writing.is_merged() && writing.changes().empty());
   const std::shared_ptr<Draft> draft = writing.draft;
   if (!draft) writing.same_lines.reset();
   if (!writing.same_lines || writing.same_lines->unshown.empty()) return std::nullopt;
@@ -70,7 +61,7 @@ Result<std::optional<uint64_t>> show_others_lines(Inode& inode) {
   const std::string lines = std::exchange(writing.same_lines->unshown, {});
   if (!draft->write(end, lines)) writing.same_lines.reset();
   inode.entry.size = draft->size();
-  writing.merge_through(inode.entry.size);
+  writing.settle_at(inode.entry.size);
   return end;
 }
 

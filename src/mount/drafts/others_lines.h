@@ -2,8 +2,7 @@
 // before anybody appended to it.
 //
 // An open file keeps its bytes, and those readers have had this machine's lines at offsets where the log has
-// another's. So the others' lines go at the draft's end, below `appended_from`, from where they are never
-// saved.
+// another's. So the others' lines go at the draft's end, and count as no change of this machine's.
 #pragma once
 
 #include "mount/drafts/writing.h"
@@ -12,10 +11,6 @@ namespace wick::mount {
 
 // Blocks.
 Result<bool> starts_with(const Client& client, const File& whole, const File& start);
-
-// Whether it is a log that is only open as `> log 2>&1` is. Such a writer goes on from its own count of
-// bytes, so it would overwrite any lines that the mount put at the draft's end.
-bool is_log_with_own_offset(const Inode& inode);
 
 // These two are for a merged draft with no unsaved lines, whose turn the caller has. They block.
 

@@ -20,7 +20,6 @@ constexpr Duration kPatienceWithProc = 1s;
 constexpr Duration kThreadStaysFor = 50ms;
 
 constexpr int kMostAncestors = 64;
-constexpr size_t kMostDescendants = 64;
 
 // The numbers in a `stat` file, by their place in proc(5).
 class StatColumns {
@@ -32,12 +31,7 @@ class StatColumns {
 
   // This is also 0 if Linux hides the process's exit code from the mount.
   int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
-  // PF_SIGNALED, which a plain `exit` also sets on all the other threads.
-  bool was_signalled() const { return (at(9) & 0x400) != 0; }
-  bool has_failed() const { return at(52) != 0; }
-  bool is_fork() const { return (at(9) & 0x40) != 0; }  // PF_FORKNOEXEC
   Duration run_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * (at(14) + at(15)); }
-  uint64_t page_faults() const { return at(10); }
 
  private:
   uint64_t at(size_t place) const {
@@ -47,36 +41,26 @@ class StatColumns {
   std::vector<std::string> columns_;
 };
 
-// The signal that is ending an exiting thread, or 0. Linux hides the exit code of a program that may be run
-// but not read, or that is another user's. What anybody may read still tells, except between the crash of a
-// program with threads and an `exit` from one of them. Then this gives nothing.
-std::optional<int> death_signal(const ProcFolder& proc, pid_t thread, std::string_view status) {
-  const StatColumns own(proc.read(thread, fmt::format("task/{}/stat", thread)));
-  // The last thread to let go of the files may have been ending by itself when the signal came.
-  const StatColumns whole(proc.read(thread, "stat"));
-  if (const int signal = std::max(own.death_signal(), whole.death_signal())) return signal;
-  if (proc.may_inspect(thread)) return 0;
-  if (!own.was_signalled())
-    return std::cmp_equal(field(status, "Tgid"), thread) ? std::optional(0) : std::nullopt;
-  // A signal that kills without a core dump is never taken off the queue.
-  const uint64_t pending = (field(status, "SigPnd", 16) | field(status, "ShdPnd", 16)) &
-                           ~(field(status, "SigBlk", 16) | field(status, "SigCgt", 16));
-  for (const int signal : {SIGKILL, SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
-    if ((pending >> (signal - 1) & 1) != 0) return signal;
-  }
-  const bool had_no_threads = whole.page_faults() == own.page_faults();
-  return had_no_threads ? std::optional(SIGABRT) : std::nullopt;
+// The last thread to let go of the files may have been ending by itself when the signal came.
+int death_signal(const ProcFolder& proc, pid_t thread) {
+  return std::max(StatColumns(proc.read(thread, fmt::format("task/{}/stat", thread))).death_signal(),
+                  StatColumns(proc.read(thread, "stat")).death_signal());
 }
 
-bool writes_through(const ProcFolder& proc, pid_t thread, int descriptor, uint64_t inode_number) {
+// The file has the same number on a workstation's other mounts.
+bool writes_through(const ProcFolder& proc, pid_t thread, int descriptor, const FileIdentity& file) {
   const std::string info = proc.read(thread, fmt::format("fdinfo/{}", descriptor));
-  return field(info, "ino") == inode_number && (field(info, "flags", 8) & O_ACCMODE) != O_RDONLY;
+  return field(info, "ino") == file.number && (field(info, "flags", 8) & O_ACCMODE) != O_RDONLY &&
+         (file.device.empty() || proc.device_of(thread, fmt::format("fd/{}", descriptor)) == file.device);
 }
 
 }  // namespace
 
-Processes::Processes(LinuxLoop& loop, int proc_descriptor, bool for_job)
-    : loop_(loop), folder_(std::make_shared<ProcFolder>(proc_descriptor)), for_job_(for_job) {}
+Processes::Processes(LinuxLoop& loop, int proc_descriptor, bool for_job, std::string device)
+    : loop_(loop),
+      folder_(std::make_shared<ProcFolder>(proc_descriptor)),
+      for_job_(for_job),
+      device_(std::move(device)) {}
 
 pid_t Processes::process_of(pid_t thread) const {
   if (last_.thread != thread || loop_.now() >= last_.until) {
@@ -98,46 +82,17 @@ bool Processes::is_or_descends_from(pid_t process, const std::function<bool(pid_
   return false;
 }
 
-std::set<pid_t> Processes::with_descendants(std::vector<pid_t> processes) const {
-  const auto found = std::make_shared<std::set<pid_t>>();
-  // The youngest children come first.
-  const auto search = [found, processes, proc = folder_] {
-    for (std::vector<pid_t> left = processes; !left.empty() && found->size() < kMostDescendants;) {
-      const pid_t process = left.back();
-      left.pop_back();
-      if (!found->insert(process).second) continue;
-      for (const pid_t thread : proc->numbers(fmt::format("{}/task", process)))
-        std::ranges::copy(proc->children(process, thread), std::back_inserter(left));
-    }
-  };
-  if (run_detached(loop_, loop_.now() + kPatienceWithProc, search)) return std::move(*found);
-  return {processes.begin(), processes.end()};
-}
-
 Closer Processes::closer(pid_t thread) const {
   const std::string status = folder_->read(thread, "status");
-  Closer closer = {.process = static_cast<pid_t>(field(status, "Tgid")),
-                   .has_descriptors = !is_exiting(status) && !is_in_execve(status)};
-  if (status.empty() || !is_exiting(status)) return closer;
-  const std::optional<int> signal = death_signal(*folder_, thread, status);
-  closer.end_is_hidden = !signal;
-  if (signal.value_or(0) != 0) closer.death = {*signal, static_cast<pid_t>(field(status, "PPid"))};
-  return closer;
-}
-
-bool Processes::is_in_exit(pid_t process) const {
-  const std::string status = folder_->read(process, "status");
-  const bool is_over = status.contains("\nState:\tZ") && field(status, "Threads") <= 1;
-  return !status.empty() && is_exiting(status) && !is_over;
+  const auto process = static_cast<pid_t>(field(status, "Tgid"));
+  if (is_exiting(status))
+    return {process, Closer::Stage::exiting, status.empty() ? 0 : death_signal(*folder_, thread)};
+  return {process, is_in_execve(status) ? Closer::Stage::in_execve : Closer::Stage::running};
 }
 
 bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read(process, "status")); }
 
-bool Processes::is_fork(pid_t process) const { return StatColumns(folder_->read(process, "stat")).is_fork(); }
-
-bool Processes::has_failed(pid_t thread) const {
-  return StatColumns(folder_->read(thread, "stat")).has_failed();
-}
+bool Processes::may_inspect(pid_t thread) const { return folder_->may_inspect(thread); }
 
 bool Processes::is_named(pid_t thread, std::string_view program) const {
   return folder_->read(thread, "status").starts_with(fmt::format("Name:\t{}\n", program));
@@ -160,26 +115,15 @@ bool Processes::spares_no_target(pid_t thread) const {
 }
 
 bool Processes::writes_to(pid_t thread, int descriptor, uint64_t inode_number) const {
-  return writes_through(*folder_, thread, descriptor, inode_number);
+  return writes_through(*folder_, thread, descriptor, {device_, inode_number});
 }
 
 bool Processes::has_as_standard_error(pid_t process, uint64_t inode_number) const {
   const auto found = std::make_shared<bool>();
-  const auto look = [=, proc = folder_] {
-    *found = writes_through(*proc, process, STDERR_FILENO, inode_number);
+  const auto look = [=, proc = folder_, file = FileIdentity{device_, inode_number}] {
+    *found = writes_through(*proc, process, STDERR_FILENO, file);
   };
   return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
-}
-
-bool Processes::any_writes_to(std::set<pid_t> processes, uint64_t inode_number) const {
-  const auto found = std::make_shared<bool>();
-  const auto look = [=, processes = std::move(processes), proc = folder_] {
-    for (const pid_t process : processes) {
-      for (const int descriptor : proc->numbers(fmt::format("{}/fdinfo", process)))
-        *found = *found || writes_through(*proc, process, descriptor, inode_number);
-    }
-  };
-  return !run_detached(loop_, loop_.now() + kPatienceWithProc, look) || *found;
 }
 
 // This runs on a separate thread, because one of the process's threads may hold the lock on its mappings

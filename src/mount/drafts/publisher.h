@@ -12,26 +12,22 @@ namespace wick::mount {
 
 class Publisher {
  public:
-  Publisher(const Client& client, Committer& committer, KernelCache& kernel_cache, bool for_job)
-      : client_(client), committer_(committer), kernel_cache_(kernel_cache), for_job_(for_job) {}
+  Publisher(const Client& client, Committer& committer, Inodes& inodes, KernelCache& kernel_cache,
+            bool for_job)
+      : client_(client),
+        committer_(committer),
+        inodes_(inodes),
+        kernel_cache_(kernel_cache),
+        for_job_(for_job) {}
 
   Result<void> publish(Inode& inode);
   // The same for the commit queue, which owns a queued draft without having its turn.
   Result<void> publish_queued(Inode& inode);
   // As `publish` for an empty file, but `exists` if another machine has made the name meanwhile.
+  // A private file stays so.
   Result<void> publish_as_new(Inode& inode);
-  // Names a pending version with another mode or time, or with a sequel. Gives the entries, or none if that
-  // was refused. The two must then be done one after the other.
-  Result<std::vector<Entry>> publish_with_change(Inode& inode, const NameOptions& attributes,
-                                                 const std::optional<Sequel>& sequel);
-  // Makes it the name's pending version, which `publish` names without sending it again.
-  // The two functions and `is_still_open` are as in `PendingVersion`.
-  Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall, std::function<bool()> is_closed,
-                               bool isolated, bool is_still_open);
-  // For an open draft that has been renamed without its entry.
-  Result<void> note_rename(Inode& inode);
-  // Takes the pending version back. If the servers have named it already, the draft now edits that version.
-  Result<void> withdraw_pending(Inode& inode);
+  // Uses a new file's reservation to name an empty version. The draft stays unpublished.
+  Result<void> publish_empty(Inode& inode);
   // Fails only in an outage. The caller need not have the turn.
   Result<void> wait_for_servers(const Inode& inode, Instant deadline);
   // Does now the part of `publish` that nobody else can see.
@@ -41,8 +37,7 @@ class Publisher {
   // The halves of `publish`, for a draft that is named in a batch. Nothing else may touch it in between.
   Result<NameChange> change_for(Inode& inode);
   void committed(Inode& inode, Entry saved);
-  // Uploads them all, and then names them in one step. Appends are added to
-  // versions that others have saved meanwhile, unless they replace only one.
+  // Uploads them all, and then names them in one step.
   Result<void> publish_together(std::span<const InodeRef> inodes);
 
   // Gives a draft that is about to take an older version's place this time, unless its program chose one.
@@ -54,33 +49,30 @@ class Publisher {
 
   // Gives the inode's saved file a new mode or time, unless that has been replaced or removed.
   Result<void> set_saved_attributes(Inode& inode, NameOptions options);
-  // Truncates the saved version of a file that has a draft, which then goes on from the result.
-  Result<void> truncate_saved(Inode& inode, uint64_t size);
 
   // Called once a draft has been saved, before Linux is made to drop its name. It must not block.
   std::function<void(Inode&)> on_saved = [](Inode&) {};
 
  private:
-  Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
   Result<void> resolve_unheard(Inode& inode);
-  Result<void> notice_naming(Inode& inode);
   Result<NameChange::Action> action_for(Inode& inode);
   Result<Entry> name(Inode& inode, NameOptions& options);
   Result<void> save(Inode& inode);
   Result<Entry> save_once(Inode& inode, NameOptions& options, const std::function<Result<Entry>()>& send);
   Result<void> save_whole(Inode& inode, const Race& race);
-  Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
-  Result<void> save_before_lines(Inode& inode, const Entry& current, const RenamedOver::Lines& lines);
+  Result<void> save_replayed(Inode& inode, const std::optional<Entry>& current, const Race& race);
+  Result<std::optional<Entry>> find_renamed(const Inode& parent, const Entry& ours);
+  Result<std::optional<Entry>> follow_rename(Inode& inode);
   Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);
-  Result<void> move_edits_onto(Inode& inode, const Entry& current);
   void take_entry(Inode& inode, Entry saved);
   void mark_saved(Inode& inode);
   void published(Inode& inode);
 
   Client client_;
   Committer& committer_;
+  Inodes& inodes_;
   KernelCache& kernel_cache_;
   bool for_job_;
   Savers savers_{client_.session.loop()};

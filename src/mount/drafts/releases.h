@@ -1,4 +1,4 @@
-// The barrier behind rule 5: nothing overtakes a close.
+// The barrier for what must come after a release: an isolated job's later changes, and the end of a lock.
 //
 // `close` does not wait for the file's RELEASE, but Linux has queued that by the time it returns, unless it
 // is still reading the file ahead. So whoever waits for those reads, reads the queue to its end, and then

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "mount/drafts/changes.h"
 #include "wick/names.h"
 #include "wick/session.h"
 
@@ -22,9 +23,7 @@ struct UnheardSave {
     Capability directory;
     uint64_t size = 0;  // The draft's.
     std::optional<int64_t> modified = std::nullopt;
-    // What has been done to the draft since, besides adding to its end.
-    bool edited = false;
-    bool emptied = false;
+    Changes since = Changes(size);  // What has been done to the draft since.
   };
 
   // The try that has taken effect, if any has yet. Blocks.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "mount/drafts/writing.h"
 #include "mount/freshness/reads_under_way.h"
 #include "platform/linux/turn_helper.h"
 
@@ -49,7 +50,6 @@ Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Cha
       if (inode.writing) own_turn = {};
     });
     own_turn = take_turn(loop_, inode);
-    inode.agreed_size.reset();
     // Readers would be given the zeros that fill the old last page, if Linux heard of the new size first.
     const uint64_t old_size = inodes_.attributes(inode).size;
     inode.shown_size = old_size;
@@ -62,15 +62,16 @@ Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Cha
     if (inode.writing) own_turn = {};
     Result<void> dropped = kernel_cache_.drop_pages(inode, static_cast<off_t>(*from), 0, deadline);
     if (!dropped || (from == 0 && inode.entry.capability == version)) inode.has_stale_pages = !dropped;
+    if (inode.writing && !inode.has_stale_pages) inode.writing->old_pages = nullptr;
     if (inode.entry.size > old_size) outwait_reads(processes_, inode, old_size);
     return dropped;
   };
   Result<void> outcome;
   const OrderRef order = WICK_TRY(take(inode, deadline, [&] { outcome = work(); }));
+  if (!order) inode.size_in_linux.reset();
   if (!order || !outcome) return outcome;
   if (!changed_.wait_for([&] { return ended_ || order->stage != Stage::answered; }, deadline))
     return too_late();
-  if (order->stage == Stage::ended && !inode.agreed_size) inode.agreed_size = order->size;
   return {};
 }
 
@@ -161,7 +162,7 @@ void KernelTurns::answer(Order& order) {
   ++loop_.counter("mount_kernel_turns_total");
   const fuse_attr_out out = {.attr = inodes_.attributes(*order.inode)};
   order.stage = Stage::answered;
-  order.size = out.attr.size;
+  order.inode->size_in_linux.reset();
   reply_with(std::exchange(order.request, nullptr), out);
 }
 

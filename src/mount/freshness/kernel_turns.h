@@ -54,7 +54,6 @@ class KernelTurns {
     InodeRef inode;  // Null if the call is only to pass the hidden folder.
     Stage stage = Stage::wanted;
     fuse_req_t request = nullptr;  // While it is held.
-    uint64_t size = 0;             // Once it is answered.
   };
   using OrderRef = std::shared_ptr<Order>;
 

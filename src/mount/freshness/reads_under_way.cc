@@ -80,6 +80,10 @@ void note_size_asker(Inode& file, pid_t thread) {
 void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_size) {
   std::set<pid_t> openers;
   for (const uint64_t handle : file.readers) openers.insert(opener_in(handle));
+  for (const uint64_t handle : file.write_handles) {
+    if (access_in(handle) == Access::write && file.writing && file.writing->is_mappable)
+      openers.insert(opener_in(handle));
+  }
   openers.erase(0);
   if (openers.empty() || old_size % static_cast<uint64_t>(getpagesize()) == 0) return;
   LinuxLoop& loop = processes.loop();

@@ -20,7 +20,6 @@
 #include "mount/fuse/prefill.h"
 #include "mount/fuse/revoked_folders.h"
 #include "mount/locks/confirmation.h"
-#include "mount/locks/refresh.h"
 #include "mount/outputs/output_guard.h"
 #include "protocol/saving.h"
 
@@ -30,7 +29,7 @@ namespace {
 // Linux stops reading ahead at this many. Processes bound the rest of its requests, since each waits for its
 // own.
 constexpr unsigned kCongestedRequests = 64;
-// A release is a background request, and rule 5 needs it queued at once. Linux lowers this to the user's
+// A release is a background request, and the barrier needs it queued at once. Linux lowers this to the user's
 // limit.
 constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 
@@ -157,7 +156,6 @@ void add_place(Tree& tree, std::vector<Place>& places, const InodeRef& inode) {
 
 Result<void> settle_file(Tree& tree, const auto& first, const auto&... /*rest*/) {
   if constexpr (std::is_same_v<decltype(first), const InodeRef&>) {
-    WICK_TRY(save_other_drafts(tree, *first));
     return HardLinks(tree).settle(*first);
   }
   return {};
@@ -195,7 +193,7 @@ Result<void> outcome_of_changes(const Tree& tree) {
 // As `fsync` of every open file.
 Result<void> save_everything(Tree& tree, Request& request) {
   for (const InodeRef& inode : tree.drafts.open_files()) {
-    if (inode->writing && inode->writing->writers.is_mappable())
+    if (inode->writing && inode->writing->is_mappable)
       WICK_TRY(tree.kernel_cache.drop_pages(*inode, 0, 0, tree.client.deadline()));
     if (inode->unpublished()) WICK_TRY(before_change(tree, inode));
   }
@@ -216,10 +214,10 @@ Result<void> hear_of_instance(Tree& tree, Request& request, const InodeRef& /*an
 }
 
 void on_init(void* /*owner*/, fuse_conn_info* connection) {
-  // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Writers`
+  // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Privacy`
   // looks at it.
-  constexpr unsigned kWanted = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS |
-                               FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS |
+  constexpr unsigned kWanted = FUSE_CAP_ASYNC_READ | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_READDIRPLUS |
+                               FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS |
                                FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
                                FUSE_CAP_IOCTL_DIR;
   connection->want = connection->capable & kWanted;
@@ -252,15 +250,10 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
     }
     WICK_TRY(
         (values.st_size == 0 ? before_replacing : before_rewrite)(tree, {inode->parent, inode->entry.name}));
-    if (handle != 0 && inode->writing) {
-      WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size, handle));
-    } else if (!WICK_TRY(truncate_by_path(tree, request, inode, values.st_size))) {
-      return {};
-    }
-    if (request.see_through()) inode->agreed_size = values.st_size;
-    show_draft_to_holder(tree, *inode);
+    if (!WICK_TRY(truncate_file(tree, request, inode, values.st_size, handle))) return {};
     return set_attributes(tree, request, inode, values, which & FUSE_SET_ATTR_MODE);
   };
+  Drafts::note_lock_held(*inode_at(raw, id));
   start_change(raw, change, changing_inode(raw, id));
 }
 
@@ -274,7 +267,7 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
                                        [inode = inode_at(raw, id)](const bool* was) {
                                          inode->has_stale_pages |= !*std::unique_ptr<const bool>(was);
                                        });
-  const auto write = [accepted, wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
+  const auto write = [accepted, wanted = Write{static_cast<uint64_t>(offset), {data, size}, kind},
                       message = dispatcher(raw).tree.connection.message()](
                          Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if (wanted.kind != WriteKind::mapped) {
@@ -300,10 +293,7 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
   const auto extend = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if (end <= inode->entry.size) return {};
     WICK_TRY(before_rewrite(tree, {inode->parent, inode->entry.name}));
-    const bool agreed = inode->agreed_size == inode->entry.size;
-    WICK_TRY(tree.drafts.truncate(*inode, request.thread(), end, handle));
-    if (agreed && request.see_through()) inode->agreed_size = end;
-    show_draft_to_holder(tree, *inode);
+    WICK_TRY(tree.drafts.truncate(*inode, request, end, handle));
     return {};
   };
   start_change(raw, extend, inode_at(raw, id));
@@ -318,9 +308,7 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     if (access != Access::read) before_close(tree, *inode);
     return outcome_of_save(tree.locks.flush(*inode, owner, [&] {
-      if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
-      tree.locks.note_close(inode, request.thread());
-      return tree.drafts.flush(*inode, request.thread());
+      return access == Access::read ? Result<void>() : tree.drafts.flush(*inode, request.thread());
     }));
   };
   start_even_if_fenced(raw, flush, inode_at(raw, id));
@@ -332,11 +320,7 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     request.answer();
     inode->readers.erase(handle);
     inode->write_handles.erase(handle);
-    Drafts::note_returned_opens(*inode, handle, 0);
-    return tree.locks.release(*inode, handle, [&] {
-      tree.drafts.publish_if_last_changer(*inode, handle);
-      return release_file(tree, inode, access_in(handle));
-    });
+    return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, handle); });
   };
   start_even_if_fenced(raw, release, inode_at(raw, id));
 }
@@ -422,6 +406,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       if (writes) return get_attributes(tree, request, inode);
       if (by_handle) note_size_asker(*inode, request.thread());
+      collect_all_stores(tree, *inode);
       catch_up(tree, *inode);
       if (has_lost_place(*inode)) return request.refuse(ESTALE);
       return get_attributes(tree, request, inode);
@@ -501,7 +486,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
 void add_file_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.open = [](fuse_req_t raw, Id id, fuse_file_info* file) {
-    const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
+    const bool only_reads = (file->flags & O_ACCMODE) == O_RDONLY;
     if ((file->flags & O_ACCMODE) != O_WRONLY)
       dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     if (only_reads) return start(raw, open_file, inode_at(raw, id), file->flags);
@@ -532,6 +517,7 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const auto sync = [](Tree& tree, Request&, const InodeRef& inode) {
       return outcome_of_save(tree.drafts.sync_under_lock(*inode));
     };
+    Drafts::note_lock_held(*inode_at(raw, id));
     inode_at(raw, id)->unpublished() ? start_change(raw, sync, inode_at(raw, id))
                                      : start(raw, sync, inode_at(raw, id));
   };

@@ -18,12 +18,15 @@ void catch_up(Tree& tree, Inode& log);
 inline bool has_lost_place(const Inode& file) { return file.emptied && file.handles > 0; }
 // The inode that the thread should read instead of this one, if any. Blocks.
 InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened);
-// For a file that has been opened to append. The readers that it has left on older inodes follow this draft.
+// For a file that has been opened to write. Its readers on other inodes follow this draft.
 void adopt_followers(Tree& tree, Inode& log);
-bool has_followers(const Inode& log);
 // For each change of a draft, before Linux is answered. Readers that were sent to inodes of their own must
 // see at once any change but an append. Blocks.
 void tell_followers(Tree& tree, Inode& log);
+// The same for a draft that has moved to another machine's version.
+void tell_mirrors(Tree& tree, Inode& log);
+// Gives the inode's readers what this version has added to its end, if that is all it has done. Blocks.
+void give_new_lines(Tree& tree, const InodeRef& older, const Entry& newer);
 // The inode that takes a change of mode or time which is made through this one. Blocks.
 InodeRef owner_of_attributes(Tree& tree, const InodeRef& inode);
 // For a file that the thread is opening to read. Blocks.

@@ -59,34 +59,6 @@ Result<Entry> HardLinks::add(const Inode& inode, const Place& place) {
   return second;
 }
 
-Result<std::optional<Entry>> HardLinks::add_as_sequel(const Inode& inode, const Place& place) {
-  const Place source = {inode.parent, inode.entry.name};
-  const InodeRef closed = tree_.drafts.sequels().borrow(source);
-  if (!closed || source.parent != place.parent) return std::nullopt;
-  const std::vector<Entry> entries =
-      WICK_TRY(tree_.publisher.publish_with_change(*closed, {}, Sequel{Sequel::Kind::HARD_LINK, place.name}));
-  if (entries.empty()) return std::nullopt;
-  tree_.drafts.sequels().last_linked = {place.key().first, entries.back(), entries[1]};
-  show(source, entries.back());
-  tree_.kernel_cache.drop_attributes(inode);
-  return entries[1];
-}
-
-// A further name would have given one of the two a new version.
-Result<bool> HardLinks::remove_first_of_pair(const Place& place) {
-  Sequels::Pair& last = tree_.drafts.sequels().last_linked;
-  if (PlaceKey(last.directory, last.first.name) != place.key()) return false;
-  const auto [directory, first, second] = std::exchange(last, {});
-  const std::array<NameChange, 2> changes = {
-      {{first.name, Removal::not_directory, {.if_version = first.version}},
-       {second.name, NameChange::SetAttributes{}, {.if_version = second.version, .links = 1}}}};
-  const auto entries = tree_.committer.change(place.parent->entry.capability, changes);
-  if (!entries && is_outage(entries.error())) return fail(entries.error());
-  if (!entries) return false;
-  for (const Entry& entry : *entries) show({place.parent, entry.name}, entry);
-  return true;
-}
-
 // None unless there are so many.
 Result<std::vector<HardLinks::Name>> HardLinks::find_names(const Entry& file, uint32_t count) {
   std::vector<Name> names;

@@ -16,11 +16,6 @@ class HardLinks {
 
   // Gives the new name's entry.
   Result<Entry> add(const Inode& inode, const Place& place);
-  // The same in the commit that names a file which has just been closed, or nothing if that cannot be done.
-  Result<std::optional<Entry>> add_as_sequel(const Inode& inode, const Place& place);
-  // Removes such a file's first name, and settles the second in the same commit. False if it has done
-  // nothing.
-  Result<bool> remove_first_of_pair(const Place& place);
   // All the names change, or else none. Fails with `version_conflict` if another machine changes one
   // meanwhile.
   Result<bool> set_attributes(const Inode& inode, const NameOptions& options);

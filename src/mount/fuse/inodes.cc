@@ -180,7 +180,8 @@ InodeRef Inodes::find_file(const InodeRef& parent, const Entry& entry) {
     for (Inode* inode : values_at(directory->directory->children, entry.name)) {
       if (!same_bytes(*inode, entry) || (found != nullptr && found->being_written())) continue;
       const bool fits = inode->entry.capability == entry.capability && inode->entry.version <= entry.version;
-      if (fits || inode->being_written()) found = inode;
+      const bool is_open_elsewhere = found != nullptr && found->handles > 0 && inode->handles == 0;
+      if ((fits && !is_open_elsewhere) || inode->being_written()) found = inode;
     }
   }
   if (found == nullptr) return nullptr;
@@ -210,7 +211,6 @@ InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
   inode->serial = parent ? serial_of(*parent, entry) : entry.capability.object & INT64_MAX;
   inode->number = parent ? number_of(*parent, entry) : FUSE_ROOT_ID;
   inode->entry = entry;
-  inode->agreed_size = entry.size;
   if (parent) move(*inode, parent, entry.name);
   if (inode->is(EntryKind::directory)) {
     inode->directory = std::make_unique<Directory>();
@@ -279,8 +279,8 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
   const Entry& entry = inode.entry;
   fuse_attr attributes = {};
   attributes.ino = inode.number;
-  const uint64_t size = inode.follows && !inode.split_from ? inode.follows->entry.size : entry.size;
-  attributes.size = inode.is(EntryKind::symlink) ? entry.content.size() : inode.shown_size.value_or(size);
+  attributes.size =
+      inode.is(EntryKind::symlink) ? entry.content.size() : inode.shown_size.value_or(entry.size);
   attributes.blocks = (attributes.size + 511) / 512;
   attributes.blksize = kBlockSize;
   attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);

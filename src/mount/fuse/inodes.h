@@ -1,9 +1,8 @@
 // The inodes that Linux knows, and the names under which it found them.
 //
-// One version, one inode: nothing that another machine does changes the bytes of a file's inode, so Linux may
-// keep its pages for good. Several inodes can sit at one name, the versions that it has had. Neither a change
-// of mode or time nor another path to its directory gives a file a second inode, which could get a second
-// draft.
+// A file's openers on one mount share an inode. Another machine's version gets a new one, except as updates.h
+// says, so Linux may keep an inode's pages for good. Several inodes can thus sit at one name. Neither a
+// change of mode or time nor another path to its directory gives a file a second inode.
 //
 // A user decides how deep a tree is, so nothing here recurses.
 #pragma once
@@ -64,6 +63,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool being_written() const;
   // A save has gone to another file than the one that it began as, or to a new one.
   bool is_renumbered() const { return entry.serial != 0 && (entry.serial & INT64_MAX) != serial; }
+  // Call it before a change of size that Linux may not hear of.
+  void keep_size_in_linux() { size_in_linux = size_in_linux.value_or(entry.size); }
   Target target() const { return {parent->entry.capability, {entry.name}}; }
   Target child(std::string_view name) const { return {entry.capability, {std::string(name)}}; }
 
@@ -86,14 +87,11 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool lost_creation = false;  // Its first save went to a file that another machine had made meanwhile.
   bool was_opened = false;     // Or truncated, which needs no open.
   bool pages_pushed = false;
-  bool has_stale_pages = false;  // A lock has made it another version, or a write has been refused.
-  bool displaced = false;        // When it was last locked, another machine had removed or renamed it.
-  bool superseded = false;       // It is an old version of its name, so lookups pass it over.
-  bool awaits_appender =
-      false;  // Lookups give it after all, until an open that was sent back has come again.
+  bool has_stale_pages = false;        // It has become another version, or a write has been refused.
+  bool displaced = false;              // When it was last locked, another machine had removed or renamed it.
+  bool superseded = false;             // It is an old version of its name, so lookups pass it over.
   std::optional<uint64_t> shown_size;  // Its size before `KernelTurns::change_bytes`, while that runs.
-  // The size on which Linux and the mount last agreed. Unless it is the present one, Linux may have any.
-  std::optional<uint64_t> agreed_size;
+  std::optional<uint64_t> size_in_linux;  // Set while Linux may not have heard of its present size.
   bool follows_log = false;  // Its readers are given what this mount appends through other inodes.
   InodeRef split_from;       // The log that they were opening, if they were sent here.
   std::vector<std::weak_ptr<Inode>> split_off;  // The inodes that were split from this one.

@@ -7,7 +7,7 @@ namespace {
 
 bool follows_mappable_log(const Inode& opened) {
   const Inode* log = opened.split_from.get();
-  return log != nullptr && log->writing && log->writing->handles > 0 && log->writing->writers.is_mappable();
+  return log != nullptr && log->writing && log->writing->handles > 0 && log->writing->is_mappable;
 }
 
 }  // namespace
@@ -16,6 +16,11 @@ bool follows_mappable_log(const Inode& opened) {
 bool must_bypass_pages(const Tree& tree, pid_t thread, const Inode& opened) {
   const bool may_be_log = opened.entry.interim || opened.entry.size == 0 || opened.being_written();
   return (follows_mappable_log(opened) || (thread == 0 && may_be_log)) && tree.connection.maps_direct_files();
+}
+
+void collect_all_stores(Tree& tree, const Inode& follower) {
+  if (const InodeRef log = follower.split_from; follows_mappable_log(follower))
+    std::ignore = tree.kernel_cache.drop_pages(*log, 0, 0, tree.client.deadline());
 }
 
 Result<void> collect_stores(Tree& tree, Inode& follower, uint64_t offset, size_t size) {

@@ -23,12 +23,9 @@ Result<void> NamedFile::ask_servers() {
     return inode->being_written() && !(inode == draft && tree_.outputs.covers(place_));
   };
   if (std::ranges::none_of(all_, is_at_stake) && !has_drafts_inside()) return {};
-  // Others who ask about a pending version wait for this call, and the lookup may have to wait for them.
-  if (draft) WICK_TRY(tree_.publisher.withdraw_pending(*draft));
   const std::optional<Entry> found = WICK_TRY(tree_.committer.current(place_.target()));
   for (const InodeRef& inode : all_) tree_.drafts.note_entry(*inode, found);
   draft = tree_.inodes.unpublished(*place_.parent, place_.name);
-  if (draft) WICK_TRY(tree_.publisher.withdraw_pending(*draft));
   // Its file has left, so it will be saved as a new one.
   if (draft && !found && draft->entry.version != 0 && draft->writing->takes_name() &&
       tree_.drafts.may_publish(*draft)) {

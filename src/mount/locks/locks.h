@@ -50,18 +50,6 @@ class Locks {
   void for_each_held(
       const std::function<void(const FileLock&, const LockRanges&, const Inode&)>& visit) const;
 
-  // The takers of the exclusive locks on any version of the file.
-  std::set<pid_t> exclusive_takers(const Inode& inode) const;
-  // Whether a process holds an `fcntl` lock that it took through this inode.
-  bool is_range_locked(const Inode& inode) const;
-  // Whether the thread's process has opened the file, but all that is unsaved has been written by others, who
-  // hold exclusive locks on it. Their unlocks or deaths then decide, and its own close or death says nothing.
-  bool is_bystander(const Inode& inode, pid_t thread) const;
-
-  // Call it for each close by a writer. If that is a holder's child, and others keep the file open, the
-  // holder's unlock publishes it.
-  void note_close(const InodeRef& inode, pid_t thread);
-
   // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
   // due.
   bool refuses(pid_t thread);
@@ -106,12 +94,9 @@ class Locks {
                        const OpenDrafts& open, Pages pages, std::optional<pid_t> unlocker);
   Result<Party::Files> collect_stores(const Party& party, const std::set<pid_t>& processes,
                                       const OpenDrafts& open);
-  std::vector<InodeRef> guarded_by(const Inode& locked, FileLock::Kind kind,
-                                   const std::set<pid_t>& takers) const;
   std::vector<Party*> parties_open_to(pid_t process);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
   static bool is_memory_of(const LockedFile& file, const Holder& holder);
-  void share_drafts(const Inode& locked, pid_t process) const;
   static Result<void> check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes);
   Result<void> publish_logs(const OpenDrafts& open);
   OpenDrafts open_now() const;

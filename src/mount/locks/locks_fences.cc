@@ -80,7 +80,7 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
       keep_from_late_naming(*each);
       if (!tree_.processes.for_job() && !lost.may_change(tree_.processes, each)) continue;
       drafts.insert(each->writing);
-      if (each->writing->writers.is_mappable()) lost.mappable.insert(each->writing);
+      if (each->writing->is_mappable) lost.mappable.insert(each->writing);
     }
     tree_.drafts.fail_all(cause, [&](const Inode& each) { return drafts.contains(each.writing); });
     tree_.client.claimant->fence_operations(cause);

@@ -59,8 +59,8 @@ void Party::note_childs_close(const InodeRef& file) { add_open_file(closed_by_ch
 
 bool Party::may_change(const Processes& processes, const InodeRef& file) const {
   return file->serial == inode->serial || written_by_sharers.contains(file) ||
-         (takers_files.contains(file) && file->writing->writers.is_mappable()) ||
-         std::ranges::any_of(file->writing->writers.processes(),
+         (takers_files.contains(file) && file->writing->is_mappable) ||
+         std::ranges::any_of(file->writing->openers.processes(),
                              [&](pid_t writer) { return covers(processes, writer); });
 }
 

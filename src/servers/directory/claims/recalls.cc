@@ -74,7 +74,10 @@ Result<void> Recalls::make_way(stored::Step& step) {
     // The step would contest it too, but only after these recalls.
     if (step.has_retire() && must_give_way(*claim, step)) contest(claim->id());
   }
-  return recall_all(ids);
+  // A reservation's holder shows its file to whoever is about to be refused the name.
+  proto::RecallRequest request;
+  request.set_for_change(needs_absence && !step.name().empty() && !step.put().has_rewrite());
+  return recall_all(ids, request);
 }
 
 Result<void> Recalls::recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request,
@@ -104,7 +107,9 @@ Result<void> Recalls::recall(uint64_t id, proto::RecallRequest request, Reason r
   };
   note_contention();
   const uint64_t question = ++questions_;
-  request.set_for_change(reason == Reason::contested && is_guard(claim));
+  request.set_for_change(is_guard(claim)
+                             ? reason == Reason::contested
+                             : claim.kind() == stored::Claim::RESERVATION && request.for_change());
   const RecallReply reply = WICK_TRY(ask(claim, request));
   note_contention();
   // One that has just lapsed is in nobody's way, and its holder may come back for it.
