@@ -65,6 +65,7 @@ class Handle:
     unconfirmed: set = dataclasses.field(default_factory=set)
     may_be_unlinked = False
     is_open = True
+    is_private = False  # Nothing has happened since its open that could publish it.
 
     def only_appends(self):
         return all(each.way == "log" for each in self.sharers)
@@ -161,6 +162,7 @@ class Records(Story):
             return None
         if way == "rewrite":
             self.empty(process, name)
+            handle.is_private = True
         elif name in self.inodes and all(each.saved_as for each in others):
             handle.saved_as = {self.inodes[name]}
         sharers = {handle}.union(*(each.sharers for each in others))
@@ -192,8 +194,12 @@ class Records(Story):
     def confirm(self, handle, call):
         outcome = self.call(handle.process, call, handle.number)
         self.require(outcome is None or not handle.only_appends(), "a log was not saved")
-        # Only the last close publishes a file that is no log.
-        publishes = call == "sync" or handle.way == "log" or not any(each.is_open for each in handle.sharers)
+        # A file stays private while the process that closes it has it open again.
+        publishes = call == "sync" or handle.way == "log" or not any(
+            each.is_open and each.process == handle.process for each in handle.sharers)
+        if publishes:
+            for each in handle.sharers:
+                each.is_private = False
         if outcome is None and publishes and not handle.may_be_unlinked:
             self.due |= handle.unconfirmed
         handle.unconfirmed = set()
@@ -260,7 +266,7 @@ class Records(Story):
             self.handles.remove(each)
             if each.only_appends() and not each.may_be_unlinked:
                 self.due |= each.unconfirmed
-            elif each.way != "log" and len(each.sharers) == len(each.names) == 1:
+            elif each.is_private and len(each.sharers) == len(each.names) == 1:
                 self.unfinished |= each.unconfirmed
 
 

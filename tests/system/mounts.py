@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import os
 import signal
 import subprocess
@@ -89,6 +90,12 @@ class MountTest(ClusterTest):
         mount = Mount(self.cluster, node, *options, wrapper=wrapper)
         self.addCleanup(mount.close)
         return mount, mount.path / self._testMethodName
+
+    def unfinished(self, name: str) -> list[bytes]:
+        """What has gone into the name's history without being published."""
+        done = self.cluster.run("history", "--json", f"{self.name}/{name}", status=None)
+        return [self.cluster.run("cat", past["capability"]).stdout
+                for past in json.loads(done.stdout or "[]") if done.returncode == 0 and past["unfinished"]]
 
     def python(self, program: str, *arguments: str) -> None:
         subprocess.run([sys.executable, "-c", program, *arguments], env=self.cluster.env, check=True)

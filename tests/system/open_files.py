@@ -72,6 +72,10 @@ class OpenFilesCases(MountTest):
 
         self.assertEqual(eventually(unfinished), [text])
 
+    def past(self, name):
+        versions = self.cluster.json("history", f"{self.name}/{name}")
+        return [self.cluster.text("cat", each["capability"]) for each in versions if each.get("capability")]
+
     def check_locked(self, name):
         with open(self.b / name) as file, self.assertRaises(BlockingIOError):
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -165,9 +169,9 @@ class OpenFilesCases(MountTest):
                           (b"X", "os.truncate('f', 2)")):
             shell("printf good > f", self.b)
             self.do(f"|f = open('f', 'r+b', 0); f.write({edit!r})", cut)
-            self.check(f="go")
+            self.check(f="Xo" if edit else "go")
             self.do(KILL)
-            self.check(f="go")
+            self.check(f="Xo" if edit else "go")
             self.new_driver()
 
     def test_so_does_emptying_it_by_an_open(self):
@@ -189,11 +193,11 @@ class OpenFilesCases(MountTest):
             self.check(f="news")
             self.new_driver()
 
-    def test_but_it_waits_for_another_programs_part_of_the_same_edit(self):
+    def test_a_close_publishes_another_programs_part_of_the_same_edit_too(self):
         shell("printf good > f", self.b)
         self.do("|f = open('f', 'r+b', 0); f.write(b'ne')",
                 "os.pwrite(f := os.open('f', os.O_RDWR), b's', 3); os.close(f)")
-        self.check(f="good")
+        self.check(f="neos")
         self.do("|f.write(b'w'); f.close()")
         self.check(f="news")
 
@@ -254,45 +258,45 @@ class OpenFilesCases(MountTest):
             self.do(end, "|f.close()", "old.close()")
             self.check(log="head one two")
 
-    def test_it_neither_erases_nor_joins_a_log_that_has_begun_since(self):
-        for name, begin in (("1", "printf theirs >> 1"), ("2", "env printf theirs > 2 2>&1"),
-                            ("3", "printf theirs >> t; mv t 3")):
+    def test_its_close_does_not_undo_a_log_that_has_begun_since(self):
+        for name, begin, text in (("1", "printf theirs >> 1", "ourstheirs"),
+                                  ("2", "env printf theirs > 2 2>&1", "theirs"),
+                                  ("3", "printf theirs >> t; mv t 3", "theirs")):
             shell("printf old > 3", self.b)
             self.do(f"|f = open('new', 'wb', 0); f.write(b'ours'); os.rename('new', '{name}')")
+            self.assertEqual((self.b / name).read_text(), "ours")
             shell(begin, self.b)
-            self.check_refused("|f.close()")
-            self.assertEqual((self.b / name).read_text(), "theirs")
-            self.check_kept(name, "ours")
+            self.do("|f.close()")
+            self.assertEqual((self.b / name).read_text(), text)
 
-    def test_but_it_replaces_a_version_that_is_no_log(self):
+    def test_nor_any_other_version(self):
         for end in ("f.close()", "os.fsync(f); f.close()"):
             self.do("|f = open('new', 'wb', 0); f.write(b'ours'); os.rename('new', 'f')")
             shell("printf 'ours or theirs' > f", self.b)
             self.do(f"|{end}")
-            self.check(f="ours")
+            self.check(f="ours or theirs")
 
-    def test_a_backup_that_is_made_during_a_rewrite_has_the_good_version(self):
+    def test_a_rename_during_a_rewrite_publishes_it_and_leaves_the_good_version_in_the_history(self):
         shell("printf good > frame; printf older > backup", self.b)
-        self.do("|f = open('frame', 'wb', 0); f.write(b'half'); os.close(os.dup(f.fileno()))",
-                "os.rename('frame', 'backup')")
-        self.check(backup="good")
+        self.do("|f = open('frame', 'wb', 0); f.write(b'half'); os.close(os.dup(f.fileno()))")
+        self.check(frame="good", backup="older")
+        self.do("os.rename('frame', 'backup')")
+        self.check(backup="half")
         self.do(KILL)
-        self.check(backup="good")
+        self.check(backup="half")
+        self.assertIn("good", self.past("frame"))
 
-    def test_so_has_a_hard_link(self):
-        for end, frame in (("|f.write(b' and half'); f.close()", "half and half"), (KILL, "good")):
-            shell("rm -f *; printf good > frame", self.b)
-            self.do("|f = open('frame', 'wb', 0); f.write(b'half')", "os.link('frame', 'backup')")
-            self.check(frame="good", backup="good")
-            self.do(end)
-            self.check(frame=frame, backup="good")
-
-    def test_a_link_drops_no_edit(self):
-        shell("printf old > f", self.b)
-        self.do("|f = open('f', 'r+b', 0); f.write(b'ne')")
-        self.assertEqual(self.ask("os.link('f', 'g')"), "EACCES")
-        self.do("|f.write(b'w'); f.close()")
-        self.check(f="new")
+    def test_so_does_a_hard_link_after_which_the_writer_is_refused(self):
+        for way, text in (("wb", "ne"), ("r+b", "neod")):
+            for end in ("|f.close()", KILL):
+                shell("rm -f *; printf good > frame", self.b)
+                self.do(f"|f = open('frame', '{way}', 0); f.write(b'ne')", "os.link('frame', 'backup')")
+                self.check(frame=text, backup=text)
+                self.assertEqual(self.ask("|f.write(b'w')"), "EACCES")
+                self.do(end)
+                self.check(frame=text, backup=text)
+                self.assertIn("good", self.past("frame"))
+                self.new_driver()
 
     def test_a_link_has_a_finished_change_although_the_file_has_an_idle_opener(self):
         for way in ("r+b", "wb"):
@@ -304,12 +308,12 @@ class OpenFilesCases(MountTest):
 
     def test_a_rewrite_follows_its_file_if_a_link_and_a_removal_move_that(self):
         for away, left in (("rm f", {}), ("printf next > t; mv t f", {"f": "next"})):
-            for end, text in (("|f.write(b'er'); f.close()", "newer"), (KILL, "old")):
+            for end, text in (("|f.write(b'er'); f.close()", "newer"), (KILL, "new")):
                 shell("rm -f *; printf old > f", self.b)
                 self.do("|f = open('f', 'wb', 0); f.write(b'new'); os.close(os.dup(f.fileno()))",
                         f"sh('ln f g; {away}')")
                 self.assertEqual(self.sees("open('g').read()"), "new")
-                self.check(g="old", **left)
+                self.check(g="new", **left)
                 self.do(end)
                 self.check(g=text, **left)
                 self.new_driver()
@@ -325,9 +329,8 @@ class OpenFilesCases(MountTest):
 
     def test_it_is_kept_if_the_file_has_two_names_left(self):
         shell("printf old > f", self.b)
-        self.do("|f = open('f', 'wb', 0); f.write(b'new')", "sh('ln f g; ln f h; rm f')")
-        self.check_refused("|f.close()")
-        self.check_kept("f", "new")
+        self.do("|f = open('f', 'wb', 0); f.write(b'new')", "sh('ln f g; ln f h; rm f')", "|f.close()")
+        self.check(g="new", h="new")
 
     def test_a_draft_hides_no_change_of_its_name(self):
         for way, change in (("r+b", "mv f g; printf new > f"), ("wb", "mv f g; printf new > f"),
@@ -368,7 +371,7 @@ class OpenFilesCases(MountTest):
             self.do("|os.kill(worker, 9); os.wait()")
             self.check(f="new")
 
-    def test_a_rename_before_the_close_leaves_the_good_version_until_then(self):
+    def test_a_rename_before_the_close_leaves_the_good_version_in_the_history(self):
         for left, before, rename in (("stale", "pass", "|os.system('mv tmp f; true')"),
                                      ("", "pass", "os.rename('tmp', 'f')"),
                                      ("", "idle = open('f', 'r+')", "|os.rename('tmp', 'f')")):
@@ -376,7 +379,8 @@ class OpenFilesCases(MountTest):
                 self.new_driver()
                 shell(f"printf good > f; printf '{left}' > tmp", self.b)
                 self.do(before, "|f = open('tmp', 'wb', 0); f.write(b'half')", rename, KILL)
-                self.check(f="good")
+                self.check(f="half")
+                self.assertEqual(self.past("f")[-1], "good")
 
     def test_the_writer_of_a_file_that_is_replaced_in_that_way_closes_as_usual(self):
         for way in ("r+b", "wb"):
@@ -402,11 +406,11 @@ class OpenFilesCases(MountTest):
             self.check(f="good")
             self.new_driver()
 
-    def test_nor_one_that_it_or_its_child_makes_afterwards(self):
-        for who in ("|", ""):
+    def test_an_emptied_file_is_published_once_one_opener_has_closed_all_its_copies(self):
+        for who, text in (("|", "good"), ("", "")):
             shell("printf good > f", self.b)
             self.do(f"{who}first = open('f', 'wb')", "|f = open('f', 'r+b', 0)", f"{who}first.close()")
-            self.check(f="good")
+            self.check(f=text)
             self.do("|f.write(b'new'); f.close()")
             self.check(f="new")
 
@@ -419,15 +423,14 @@ class OpenFilesCases(MountTest):
         self.do("|f.close()")
         self.check(f="Xld")
 
-    def test_a_mode_and_a_time_are_set_whatever_becomes_of_an_edit(self):
-        for end, text in (("|f.close()", "Xood"), (KILL, "good")):
+    def test_a_mode_and_a_time_are_published_with_an_edit_however_that_ends(self):
+        for end in ("|f.close()", KILL):
             shell("printf good > f; chmod 644 f", self.b)
-            self.do("|f = open('f', 'r+b', 0); f.write(b'X')", "os.chmod('f', 0o600); os.utime('f', (5, 5))")
-            for step in ("pass", end):
-                self.do(step)
-                seen = (self.b / "f").stat()
-                self.assertEqual((stat.S_IMODE(seen.st_mode), seen.st_mtime), (0o600, 5))
-            self.check(f=text)
+            self.do("|f = open('f', 'r+b', 0); f.write(b'X')", "os.chmod('f', 0o600); os.utime('f', (5, 5))",
+                    end)
+            seen = (self.b / "f").stat()
+            self.assertEqual((stat.S_IMODE(seen.st_mode), seen.st_mtime), (0o600, 5))
+            self.check(f="Xood")
 
     def test_a_killed_copier_leaves_the_old_version_its_time(self):
         shell("printf good > f; touch -d @5 f", self.b)
@@ -528,11 +531,11 @@ class OpenFilesCases(MountTest):
         self.check_refused("|f.close()")
         self.check_kept("f", "Old")
 
-    def test_a_log_goes_on_if_the_file_that_was_to_replace_it_is_never_finished(self):
+    def test_a_log_adds_nothing_to_the_file_that_has_replaced_it_on_its_own_machine(self):
         shell("printf 'old ' > log", self.b)
         self.do("log = open('log', 'ab', 0)", "|f = open('new', 'wb', 0); f.write(b'half')",
                 "os.rename('new', 'log')", KILL, "log.write(b'line'); log.close()")
-        self.check(log="old line")
+        self.check(log="half")
 
     def test_a_new_file_that_an_unlock_has_published_is_locked_as_the_stored_one(self):
         self.do("|one, two = open('one', 'w'), open('two', 'w')")

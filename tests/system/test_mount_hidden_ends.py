@@ -1,7 +1,6 @@
 """Writers whose end no close shows, and drafts that have nowhere to go."""
 
 import os
-import platform
 import shutil
 import signal
 import unittest
@@ -12,8 +11,7 @@ from mounts import MountTest, shell
 from test_mount_locks import Holder
 from test_mount_writers import MAPPER
 
-KERNEL = tuple(map(int, platform.release().split(".")[:2]))
-needs_new_kernel = unittest.skipUnless(KERNEL >= (6, 16), "this kernel does not show enough")
+MS_SYNC = 4
 
 
 class HiddenEnds(MountTest):
@@ -24,6 +22,11 @@ class HiddenEnds(MountTest):
     def check_spoiled(self):
         self.assertEqual((self.b / "frame").read_text(), "old")
         eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/frame"))
+
+    def check_replaced(self, text):
+        self.assertEqual((self.b / "frame").read_text(), text)
+        self.cluster.run("restore", f"{self.name}/frame")
+        self.assertEqual((self.b / "frame").read_text(), "old")
 
     def pause(self, mount):
         mount.process.send_signal(signal.SIGSTOP)
@@ -47,7 +50,7 @@ class HiddenEnds(MountTest):
         writer = Holder(self, self.a)
         # The thread has descriptors of its own, so it closes them as it ends. The paused mount holds it up.
         work = ("ctypes.CDLL(None).unshare(0x400), "
-                "[os.write(os.open(name, os.O_WRONLY | os.O_CREAT), b'half') "
+                "[os.write(os.open(name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b'half') "
                 f"for name in ('{folder}/1', 'frame', '{folder}/2')], step.wait(), step.wait()")
         self.assertEqual(writer("import ctypes, threading; step = threading.Barrier(2); "
                                 f"threading.Thread(target=lambda: ({work})).start(); step.wait()"), "ok")
@@ -60,8 +63,7 @@ class HiddenEnds(MountTest):
         writer.process.wait()
         self.check_spoiled()
 
-    @needs_new_kernel
-    def test_a_threaded_writer_that_may_not_be_inspected_crashes(self):
+    def test_a_threaded_writer_that_may_not_be_inspected_keeps_what_it_wrote(self):
         blind = ["setpriv", "--bounding-set", "-sys_ptrace"] if os.getuid() == 0 else []
         _, folder = self.new_mount("w0", wrapper=blind)
         program = """python3 -c '
@@ -70,34 +72,32 @@ ctypes.CDLL(None).prctl(4, 0)
 threading.Thread(target=time.sleep, args=[600]).start()
 os.write(os.open("frame", os.O_WRONLY | os.O_TRUNC), b"new")
 {}' || true"""
-        for crash in ("os.abort()", "ctypes.string_at(0)"):
-            shell(program.format(crash), folder)
-            self.check_spoiled()
-        shell(program.format("os._exit(1)"), folder)
-        self.assertEqual((self.b / "frame").read_text(), "new")
-        self.assertNotIn("end_unseen", self.cluster.json("stat", f"{self.name}/frame"))
+        for end in ("os.abort()", "ctypes.string_at(0)", "os._exit(1)"):
+            shell(program.format(end), folder)
+            self.check_replaced("new")
 
-    @needs_new_kernel
     def test_a_writer_is_killed_with_a_mapping_that_has_no_changed_pages(self):
         shell(MAPPER.format('mapped("frame"); die()') + " || true", self.a)
-        self.check_spoiled()
+        self.check_replaced("\0" * 8192)
 
     @unittest.skipUnless(os.geteuid() == 0, "only root can make a pid namespace whose mounts this one sees")
-    @known_bug("a writer outside the mount's pid namespace is not seen to die")
     def test_a_writer_outside_the_mounts_pid_namespace_is_killed(self):
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         shell("bash -c 'exec > frame; printf half; kill -9 $$' || true", folder)
-        self.assertEqual((self.b / "frame").read_text(), "old")
+        self.check_replaced("half")
 
-    @needs_new_kernel
-    def test_nothing_overtakes_an_unmapping(self):
+    def test_nothing_overtakes_an_msync_and_an_unmapping_is_published_too(self):
         self.cluster.run("fault", "net", "--delay", "20ms")
         self.addCleanup(self.cluster.run, "fault", "heal")
         program = f"""for size in (1, 2, 3):
     open("{self.b}/frame").read()
-    at = mapped("frame", 0); fill(at, size); libc.munmap(at, 8192)
-    print(open("{self.b}/frame").read())"""
+    at = mapped("frame", 0); fill(at, size); libc.msync(at, 8192, {MS_SYNC})
+    print(open("{self.b}/frame").read())
+    libc.munmap(at, 8192)"""
         self.assertEqual(shell(MAPPER.format(program), self.a).split(), ["xld", "xxd", "xxx"])
+        (self.b / "frame").write_text("old")
+        shell(MAPPER.format('at = mapped("frame", 0); fill(at, 2); libc.munmap(at, 8192)'), self.a)
+        eventually(lambda: (self.b / "frame").read_text() == "xxd")
 
     @known_bug("a lock's next holder is not told that mapped stores have died with a machine")
     def test_a_workstation_dies_with_stores_under_a_lock(self):

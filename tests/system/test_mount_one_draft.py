@@ -196,14 +196,13 @@ class OneDraftTest(MountTest):
             self.assertEqual((self.b / "f").read_text(), text)
 
     def test_a_rename_before_the_close_never_shows_the_temporary_names_old_version(self):
-        for left, flags, text in (("", os.O_TRUNC, "old"), ("", 0, "old"), ("stale", os.O_TRUNC, "old"),
-                                  ("mew", 0, "new"), ("", os.O_APPEND, "new")):
+        for left, flags in (("", os.O_TRUNC), ("", 0), ("stale", os.O_TRUNC), ("mew", 0), ("", os.O_APPEND)):
             (self.a / "scene").write_text("old")
             (self.a / "temporary").write_text(left)
             file = os.open(self.a / "temporary", os.O_WRONLY | flags)
             os.write(file, b"new")
             os.rename(self.a / "temporary", self.a / "scene")
-            self.assertEqual((os.listdir(self.b), (self.b / "scene").read_text()), (["scene"], text))
+            self.assertEqual((os.listdir(self.b), (self.b / "scene").read_text()), (["scene"], "new"))
             os.close(file)
             self.assertEqual((self.b / "scene").read_text(), "new")
 

@@ -83,11 +83,10 @@ class FilesTest(MountTest):
               ftruncate(file, 8192);
               void* bytes = mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
               close(file);
-              if (access(other[1], F_OK) == 0) return 1;
+              if (access(other[1], F_OK) != 0) return 1;
               memset(bytes, 'x', 8192);
             }\nEND\n"$1" "$2" """, self.a, self.cluster.scratch / "mapper", self.b / "f")
-        eventually((self.b / "f").exists)
-        self.assertEqual((self.b / "f").read_bytes(), b"x" * 8192)
+        self.assertEqual(eventually(lambda: (self.b / "f").read_bytes().strip(b"\0")), b"x" * 8192)
 
     def test_appends_from_two_machines_are_all_kept(self) -> None:
         def append(folder: Path) -> None:
@@ -137,7 +136,7 @@ class FilesTest(MountTest):
 import os, subprocess, sys
 with open("f", "w") as file:
     child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
-assert not os.path.exists(sys.argv[1])
+assert os.path.getsize(sys.argv[1]) == 0
 child.communicate(b"late")' "$1" """, self.a, self.b / "f")
         self.assertEqual((self.b / "f").read_text(), "late")
 
@@ -233,7 +232,7 @@ class NamesTest(MountTest):
         with open(self.a / "temporary", "wb", buffering=0) as file:
             file.write(b"ne")
             os.rename(self.a / "temporary", self.a / "f")
-            self.assertEqual((self.b / "f").read_text(), "old")
+            self.assertEqual((self.b / "f").read_text(), "ne")
             file.write(b"w")
         self.assertEqual((os.listdir(self.b), (self.b / "f").read_text()), (["f"], "new"))
 

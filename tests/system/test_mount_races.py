@@ -110,13 +110,13 @@ class RacesTest(MountTest):
     def test_nor_does_it_after_closing_an_empty_file(self) -> None:
         self.freeze_after_closing("", seen=[""])
 
-    def test_a_file_that_the_servers_named_while_it_was_open_can_be_edited_removed_and_renamed(self) -> None:
+    def test_a_file_that_was_published_while_it_was_open_can_be_edited_removed_and_renamed(self) -> None:
         mount, folder = self.new_mount("w0")
         files = {name: os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
                  for name in ("edited", "removed", "renamed")}
         for file in files.values():
             os.write(file, b"first")
-            os.close(os.dup(file))
+            os.fsync(file)
         mount.process.send_signal(signal.SIGSTOP)
         try:
             self.assertEqual([(self.b / name).read_text() for name in files], ["first"] * 3)

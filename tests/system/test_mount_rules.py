@@ -1,8 +1,7 @@
-"""The five rules of docs/internals/drafts.md. test_mount_writers.py has the deaths of rule 4."""
+"""When files are published, as docs/guide/mount.md says. test_mount_writers.py has the deaths."""
 
 import contextlib
 import errno
-import json
 import os
 import re
 import shlex
@@ -14,11 +13,6 @@ from mounts import MountTest, failing_with, shell
 
 class RulesTest(MountTest):
     shape = {"workstations": 2, "processors": 1}
-
-    def unfinished(self, name: str) -> list[bytes]:
-        done = self.cluster.run("history", "--json", f"{self.name}/{name}", status=None)
-        return [self.cluster.run("cat", past["capability"]).stdout
-                for past in json.loads(done.stdout or "[]") if done.returncode == 0 and past["unfinished"]]
 
     def start(self, script: str, *flags: str) -> str:
         """Submits a job, and waits until it has run the script. It ends once the name `go` exists."""
@@ -34,7 +28,7 @@ class RulesTest(MountTest):
 
     def test_an_unfinished_file_is_reported_and_can_be_restored(self) -> None:
         (self.a / "frame").write_text("old")
-        said = self.job("bash -c 'exec > frame; printf half; kill -9 $$' || true", status=125).stderr
+        said = self.job("bash -c 'exec > frame; printf half; kill -SEGV $$' || true", status=125).stderr
         self.assertIn("(unfinished ", self.cluster.text("history", f"{self.name}/frame"))
         self.python("import sys, wick; assert wick.connect().history(sys.argv[1])[-1].unfinished",
                     f"{self.name}/frame")
@@ -44,11 +38,12 @@ class RulesTest(MountTest):
         self.assertEqual((self.b / "frame").read_text(), "half")
 
     def test_a_workstation_keeps_what_it_does_not_publish(self) -> None:
-        shell("{ echo one; sh -c 'echo two; kill -9 $$'; echo three; } > killed || true", self.a)
+        shell("(echo one; sh -c 'echo two'; echo three; kill -9 $BASHPID) > killed || true", self.a)
         (self.a / "edited").write_bytes(b"0000")
         file = os.open(self.a / "edited", os.O_RDWR)
         os.write(file, b"a")
-        (self.b / "edited").write_bytes(b"bbbb")
+        (self.b / "new").write_bytes(b"bbbb")
+        (self.b / "new").rename(self.b / "edited")
         with failing_with(self, errno.ESTALE):
             os.close(file)
         eventually(lambda: (self.unfinished("killed"), self.unfinished("edited"))
@@ -194,20 +189,20 @@ class RulesTest(MountTest):
 
     def test_a_closed_file_outlives_its_workstation(self) -> None:
         mount, folder = self.new_mount("w0")
-        for name in ("closed", "empty"):
+        names = ("closed", "empty", "open")
+        for name in names:
             (self.a / name).write_text("old")
-        files = [os.open(folder / name, os.O_WRONLY | os.O_TRUNC) for name in ("closed", "empty")]
-        os.write(files[0], b"new")
-        # The copies stand for releases that the mount has not read yet.
-        copies = [os.dup(file) for file in files]
-        for file in files:
+        closed, empty, kept = files = [os.open(folder / name, os.O_WRONLY | os.O_TRUNC) for name in names]
+        # The child's copies stand for releases that the mount has not read yet.
+        self.enterContext(subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=files))
+        for file in closed, kept:
+            os.write(file, b"new")
+        for file in closed, empty:
             os.close(file)
-        self.assertEqual((self.b / "closed").read_text(), "old")
         mount.process.kill()
-        self.assertEqual([(self.b / name).read_text() for name in ("closed", "empty")], ["new", "old"])
-        for copy in copies:
-            with contextlib.suppress(OSError):
-                os.close(copy)
+        self.assertEqual([(self.b / name).read_text() for name in names], ["new", "", "old"])
+        with contextlib.suppress(OSError):
+            os.close(kept)
 
     def test_a_revoked_file_cannot_be_read_through_a_draft_of_it(self) -> None:
         for change in (lambda file: os.ftruncate(file, 5), lambda file: os.ftruncate(file, 1 << 20),

@@ -179,7 +179,7 @@ class SavesTest(MountTest):
                 with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file]):
                     os.write(file, b"new")
                     os.close(os.dup(file) if closes_again else file)
-                    self.assertEqual((self.b / "f").read_text(), "old")
+                    self.assertEqual((self.b / "f").read_text(), "new")
                     shell(change, self.b)
                     if closes_again:
                         os.close(file)
@@ -422,16 +422,16 @@ class SavesTest(MountTest):
                 later.write(b"two")
         self.assertEqual((self.b / "f").read_text(), "one two")
 
-    def test_another_program_that_renames_a_file_does_not_publish_half_an_edit(self):
+    def test_another_program_that_renames_a_file_publishes_its_edit_so_far(self):
         program = ("import os, sys; file = os.open('take', os.O_RDWR); os.write(file, b'ED')\n"
                    "print(flush=True); input(); os.write(file, b'IT'); os.close(file)")
-        for is_killed, text in ((False, "EDIT"), (True, "take")):
+        for is_killed, text in ((False, "EDIT"), (True, "EDke")):
             shell("printf take > take; printf best > best", self.a)
             with subprocess.Popen([sys.executable, "-c", program], cwd=self.a, stdin=subprocess.PIPE,
                                   stdout=subprocess.PIPE) as editor:
                 editor.stdout.readline()
                 shell("mv take best", self.a)
-                self.assertEqual((self.b / "best").read_text(), "take")
+                self.assertEqual((self.b / "best").read_text(), "EDke")
                 editor.kill() if is_killed else editor.communicate(b"\n")
             self.assertEqual((os.listdir(self.b), (self.b / "best").read_text()), (["best"], text))
 

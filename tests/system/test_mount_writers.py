@@ -7,7 +7,8 @@ import time
 from pathlib import Path
 
 from cluster import CORES, SANITIZED, eventually, pids_of
-from mounts import MountTest, shell
+from deaths import DeathsTest
+from mounts import shell
 
 # Like OpenEXR, it goes back at the end to fill in a header.
 LARGE_WRITER = """python3 -c '
@@ -46,9 +47,7 @@ def peak_memory(pid: int) -> int:
     return int(found[1]) << 10
 
 
-class WritersTest(MountTest):
-    shape = {"workstations": 2, "processors": 1}
-
+class WritersTest(DeathsTest):
     def test_a_killed_writer_leaves_the_old_version(self) -> None:
         (self.a / "frame").write_text("old")
         shell("bash -c 'exec > frame; echo half; kill -9 $$' || true", self.a)
@@ -56,37 +55,29 @@ class WritersTest(MountTest):
         shell("echo new > frame", self.a)
         self.assertEqual((self.b / "frame").read_text(), "new\n")
 
-    def test_a_killed_writer_fails_its_job_even_if_the_job_ignores_that(self) -> None:
-        (self.a / "frame").write_text("old")
-        done = self.job("bash -c 'exec > frame; echo half; kill -9 $$' || true", status=125)
-        self.assertIn(b"frame", done.stderr)
-        self.assertEqual((self.b / "frame").read_text(), "old")
+    def test_a_crashed_writer_fails_its_job_even_if_the_job_ignores_that(self) -> None:
+        for number in ("SEGV", "ABRT", "BUS"):
+            self.check_opener_crashes(f"bash -c 'exec > frame; echo half; kill -{number} $$'", "half\n")
+
+    def test_a_jobs_outcome_decides_for_a_writer_that_was_killed(self) -> None:
+        self.check_opener_is_killed("bash -c 'exec > frame; echo half; kill -9 $$'", "half\n")
+        self.check_is_held("bash -c 'exec > frame; echo half; kill $$'", "half\n")
 
     def test_a_killed_process_that_only_inherited_the_file_does_no_harm(self) -> None:
         self.job("{ yes | head -1; } > out 2> log")
         self.assertEqual(((self.b / "out").read_text(), (self.b / "log").read_text()), ("y\n", ""))
 
-    def test_a_command_that_crashes_before_its_first_write_leaves_the_old_version(self) -> None:
-        (self.a / "frame").write_text("old")
-        self.job("{ sh -c 'kill -SEGV $$' || true; } > frame", status=125)
-        self.assertEqual((self.b / "frame").read_text(), "old")
+    def test_so_it_does_for_a_command_that_crashes_with_its_shells_file_open(self) -> None:
+        self.check_is_held("{ sh -c 'kill -SEGV $$' || true; } > frame", "")
+        self.check_is_held("{ echo header >&3; sh -c 'kill -SEGV $$'; } 3> frame", "header\n")
         self.job("{ sh -c 'kill -SEGV $$' || echo again; } > frame; { timeout .1 sleep 9 || true; } 2> log")
         self.assertEqual([(self.b / name).read_text() for name in ("frame", "log")], ["again\n", ""])
 
-    def check_spoils(self, script: str) -> None:
-        """On a workstation and in a job."""
-        with self.subTest(script):
-            (self.a / "frame").write_text("old")
-            shell(f"set +e; {script}; true", self.a)
-            eventually(lambda: (self.a / "frame").read_text() == "old", 5, "dropping the draft")
-            self.assertIn(b"frame", self.job(f"set +e; {script}; true", status=125).stderr)
-            self.assertEqual((self.b / "frame").read_text(), "old")
-
-    def test_a_command_killed_before_it_wrote_its_share_leaves_the_old_version(self) -> None:
-        self.check_spoils("{ timeout .1 sleep 9; } > frame")
-        self.check_spoils("{ echo header; sh -c 'kill -9 $$'; } > frame")
-        self.check_spoils("{ echo header >&3; sh -c 'kill -SEGV $$'; } 3> frame")
-        self.check_spoils("exec 3> frame; sh -c 'sleep .2; echo half >&3; kill -9 $$' & exec 3>&-; wait")
+    def test_any_other_death_of_such_a_command_is_a_close(self) -> None:
+        self.check_closes("{ timeout .1 sleep 9; } > frame", "")
+        self.check_closes("{ echo header; sh -c 'kill -9 $$'; } > frame", "header\n")
+        self.check_closes("exec 3> frame; sh -c 'sleep .2; echo half >&3; kill -9 $$' & exec 3>&-; wait",
+                          "half\n")
 
     def test_an_heirs_death_does_not_count_if_it_was_asked_to_end_or_another_wrote_on(self) -> None:
         for script, expected in (("{ echo header; sh -c 'kill -9 $$'; echo trailer; }", "header\ntrailer\n"),
@@ -108,9 +99,9 @@ def work():
     child.communicate(b"\\n")
 thread = threading.Thread(target=work); thread.start(); thread.join()
 for other in others: other.communicate()'"""
-        self.check_spoils(program)
+        self.check_closes(program, "half\n")
 
-    def test_a_killed_writer_that_linux_hides_from_the_mount(self) -> None:
+    def test_a_death_that_linux_hides_from_the_mount_is_a_close(self) -> None:
         # Root may look at any process, so this mount's process gives that up.
         program = """python3 -c '
 import ctypes, os, sys, threading
@@ -119,30 +110,37 @@ os.write(os.open("frame", os.O_WRONLY | os.O_TRUNC), b"half")
 {}'; true"""
         blind = ["setpriv", "--bounding-set", "-sys_ptrace"] if os.getuid() == 0 else []
         _, folder = self.new_mount("w0", wrapper=blind)
-        for ending, expected in (("os.kill(os.getpid(), 9)", "old"), ("os.kill(os.getpid(), 15)", "old"),
-                                 ("os.abort()", "old"), ("os._exit(0)", "half"),
-                                 ("threading.Thread(target=os._exit, args=[0]).start()", "half")):
+        for ending in ("os.kill(os.getpid(), 9)", "os.kill(os.getpid(), 15)", "os.abort()", "os._exit(0)",
+                       "threading.Thread(target=os._exit, args=[0]).start()"):
             (self.a / "frame").write_text("old")
             shell("set +e; " + program.format(ending), folder)
-            self.assertEqual((self.b / "frame").read_text(), expected, ending)
+            self.assertEqual((self.b / "frame").read_text(), "half", ending)
+            self.cluster.run("restore", f"{self.name}/frame")
+            self.assertEqual((self.b / "frame").read_text(), "old", ending)
 
-    def test_a_jobs_outcome_decides_for_a_writer_that_ended_with_only_a_mapping(self) -> None:
-        for program in ('fill(mapped("frame"), 4096); die()',
-                        'mapped("other"); fill(mapped("frame", 0), 1); os.unlink("other"); die()',
-                        'at = mapped("frame", rights=0); libc.mprotect(at, 8192, 3); fill(at, 1); die()',
-                        'at = mapped("frame", 0, 1); libc.mprotect(at, 8192, 3); fill(at, 1); die()',
-                        'at = mapped("frame"); in_fork(lambda: (fill(at, 4096), die())); os._exit(137)'):
+    def test_a_jobs_writer_that_ends_with_only_a_mapping_leaves_its_stores_unless_they_are_an_output(self):
+        def stored(count):
+            return ("x" * count).ljust(8192, "\0")
+
+        for program, text in (
+                ('fill(mapped("frame"), 4096); die()', stored(4096)),
+                ('mapped("other"); fill(mapped("frame", 0), 1); os.unlink("other"); die()', "xld"),
+                ('at = mapped("frame", rights=0); libc.mprotect(at, 8192, 3); fill(at, 1); die()', stored(1)),
+                ('at = mapped("frame", 0, 1); libc.mprotect(at, 8192, 3); fill(at, 1); die()', "xld"),
+                ('at = mapped("frame"); in_fork(lambda: (fill(at, 4096), die())); os._exit(137)',
+                 stored(4096)),
+                ('mapped("frame"); die()', stored(0)),
+                ('mapped("frame"); threading.Thread(target=in_fork, args=[die]).start()', stored(0))):
             with self.subTest(program):
+                script = MAPPER.format(program)
+                for end, status in ("; exit 137", 137), (" || true", 0):
+                    (self.a / "frame").write_text("old")
+                    self.job(script + end, status=status)
+                    self.assertEqual((self.b / "frame").read_text(), text)
                 (self.a / "frame").write_text("old")
-                self.assertIn(b"wick restore", self.job(MAPPER.format(program) + "; true", status=137).stderr)
+                said = self.job(script + "; exit 137", "--output", "frame", status=137).stderr
+                self.assertIn(b"wick restore", said)
                 self.assertEqual((self.b / "frame").read_text(), "old")
-                self.job(MAPPER.format(program) + " || true")
-                self.assertEqual((self.b / "frame").read_text()[0], "x")
-        for program in ('mapped("frame"); die()',
-                        'mapped("frame"); threading.Thread(target=in_fork, args=[die]).start()'):
-            (self.a / "frame").write_text("old")
-            self.assertIn(b"wick restore", self.job(MAPPER.format(program) + "; exit 137", status=137).stderr)
-            self.assertEqual((self.b / "frame").read_text(), "old", program)
 
     def test_a_writer_that_has_only_a_mapping_runs_as_usual(self) -> None:
         program = MAPPER.format("""first, second = mapped("first"), mapped("second")
@@ -158,8 +156,8 @@ libc.munmap(first, 8192)
 mapped("third")""")
         for run in (self.job, lambda script: shell(script, self.a)):
             run(program)
-            eventually(lambda: sorted(os.listdir(self.b)) == ["first", "second", "third"])
-            self.assertEqual([(self.b / name).read_text() for name in ("first", "second")], ["x" * 8192] * 2)
+            self.assertEqual(sorted(os.listdir(self.b)), ["first", "second", "third"])
+            eventually(lambda: shell("cat first second", self.b) == "x" * 2 * 8192)
             shell("rm first second third", self.b)
 
     def test_a_file_is_finished_once_its_writer_has_unmapped_it(self) -> None:
@@ -167,7 +165,7 @@ mapped("third")""")
             'at = mapped("frame"); fill(at, 8192); libc.munmap(at, 8192); time.sleep(600)'))
         self.addCleanup(self.cluster.run, "kill", job)
         eventually((self.b / "frame").exists)
-        self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
+        self.assertEqual(eventually(lambda: (self.b / "frame").read_text().strip("\0")), "x" * 8192)
 
     def test_helpers_that_a_program_ends_spoil_nothing(self) -> None:
         pool = ("import multiprocessing as m; f = open('pool', 'w'); print(1, file=f, flush=True); "

@@ -1,25 +1,16 @@
 """What others find after a writer, or its whole machine, has gone without a word."""
 
-import os
-import platform
 import signal
 import subprocess
-import unittest
 
 from cluster import eventually
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 from test_mount_writers import MAPPER
 
-# Earlier kernels copy a dying process's changed pages, and do not wait for them.
-WAITS_FOR_PAGES = tuple(map(int, platform.release().split(".")[:2])) >= (6, 16)
-
 
 class SilentWriters(MountTest):
-    def frame(self):
-        return self.cluster.json("stat", f"{self.name}/frame")
-
-    def test_an_empty_file_whose_writer_has_not_begun_replaces_nothing(self):
+    def test_an_empty_file_that_its_opener_has_closed_is_saved_although_a_child_has_it(self):
         for last_close in (False, True):
             (self.b / "frame").write_text("old")
             mount, folder = self.new_mount("w0")
@@ -33,52 +24,28 @@ class SilentWriters(MountTest):
                 self.addCleanup(self.cluster.run, "fault", "heal")
                 child.communicate()
             mount.process.send_signal(signal.SIGSTOP)
-            self.assertEqual((self.b / "frame").read_text(), "" if last_close else "old")
+            self.assertEqual((self.b / "frame").read_text(), "")
 
-    def test_a_closed_file_is_kept_if_its_folder_is_revoked_before_the_servers_name_it(self):
+    def test_a_closed_file_is_kept_if_its_folder_is_revoked_while_a_child_has_it(self):
         (self.b / "frame").write_text("old")
         mount, folder = self.new_mount("w0")
-        writer = Holder(self, folder)
-        self.assertEqual(writer("f = open('frame', 'wb', 0); f.write(b'new'); os.close(os.dup(f.fileno()))"),
-                         "ok")
+        with open(folder / "frame", "wb", 0) as frame:
+            self.enterContext(subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=frame,
+                                               stderr=subprocess.DEVNULL))
+            frame.write(b"new")
         self.cluster.run("cap", "revoke", self.name)
         mount.process.kill()
         mount.process.wait()
-        self.assertEqual(self.cluster.text("cat", f"{self.name}/frame"), "old")
-        past = self.cluster.json("history", f"{self.name}/frame")
-        kept = [self.cluster.text("cat", each["capability"]) for each in past if each["unfinished"]]
-        self.assertEqual(kept, ["new"])
+        self.assertEqual(self.cluster.text("cat", f"{self.name}/frame"), "new")
 
-    @unittest.skipUnless(WAITS_FOR_PAGES, "this kernel does not show the death")
-    def test_a_killed_writer_with_only_a_mapping_leaves_the_old_version(self):
+    def test_a_writer_with_only_a_mapping_leaves_its_stores_however_it_ends(self):
         thread = "threading.Thread(target=time.sleep, args=[600]).start(); "
-        for ending in ("die()", thread + "die()", thread + "ctypes.string_at(0)"):
+        for ending in ("die()", thread + "die()", thread + "ctypes.string_at(0)", "pass",
+                       "libc.munmap(at, 8192); die()"):
             with self.subTest(ending):
                 (self.a / "frame").write_text("old")
-                before = self.cluster.text("history", f"{self.name}/frame").count("unfinished")
-                shell(MAPPER.format(f'fill(mapped("frame"), 4096); {ending}') + " || true", self.a)
-                self.assertEqual((self.b / "frame").read_text(), "old")
-                eventually(
-                    lambda: self.cluster.text("history", f"{self.name}/frame").count("unfinished") > before)
-
-    def test_one_that_ends_well_or_has_unmapped_the_file_does_not(self):
-        for ending in ("pass", "libc.munmap(at, 8192); die()"):
-            (self.a / "frame").write_text("old")
-            shell(MAPPER.format(f'at = mapped("frame"); fill(at, 8192); {ending}') + " || true", self.a)
-            self.assertEqual((self.b / "frame").read_text(), "x" * 8192, ending)
-            if ending == "pass" and WAITS_FOR_PAGES:
-                self.assertNotIn("end_unseen", self.frame())
-
-    @unittest.skipUnless(os.geteuid() == 0, "only root can make a pid namespace whose mounts this one sees")
-    def test_a_version_says_so_if_its_writers_end_could_not_be_seen(self):
-        (self.a / "frame").write_text("old")
-        self.assertNotIn("end_unseen", self.frame())
-        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
-        shell("bash -c 'exec > frame; printf half; kill -9 $$' || true", folder)
-        self.assertTrue(self.frame()["end_unseen"])
-        self.cluster.run("restore", f"{self.name}/frame")
-        self.assertEqual((self.b / "frame").read_text(), "old")
-        self.assertIn("end unseen", self.cluster.text("history", f"{self.name}/frame"))
+                shell(MAPPER.format(f'at = mapped("frame"); fill(at, 4096); {ending}') + " || true", self.a)
+                eventually(lambda: (self.b / "frame").read_text() == "x" * 4096 + "\0" * 4096)
 
     def wait_for_dead_holder(self, meanwhile):
         """As LMDB opens a database, whose first user dies before anybody knows that it is memory."""

@@ -1,0 +1,107 @@
+"""A new or emptied file is private until its opener has closed it. Any other change shows at a close."""
+
+import errno
+import os
+import subprocess
+
+from cluster import eventually
+from mounts import MountTest, failing_with, shell
+from test_mount_locks import Holder
+
+
+class PrivateFiles(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def test_an_append_follows_a_file_that_was_renamed_onto_a_free_name(self):
+        writer = Holder(self, self.a)
+        self.assertEqual(writer("f = open('new', 'wb', 0); f.write(b'head '); os.rename('new', 'log')"), "ok")
+        shell("printf later >> log", self.b)
+        self.assertEqual((writer("f.close()"), (self.b / "log").read_text()), ("ok", "head later"))
+
+    def test_a_closed_file_shows_although_an_idle_fork_has_it(self):
+        (self.a / "result").write_text("old")
+        self.assertEqual(Holder(self, self.a)("f = open('result', 'w'); r, w = os.pipe(); "
+                                              "os.fork() or (os.close(w), os.read(r, 1), os._exit(0)); "
+                                              "f.write('new'); f.close()"), "ok")
+        self.assertEqual((self.b / "result").read_text(), "new")
+
+    def test_a_new_file_shows_although_an_idle_program_has_opened_it(self):
+        with open(self.a / "result", "w") as result:
+            self.assertEqual(Holder(self, self.a)("f = open('result', 'r+')"), "ok")
+            result.write("new")
+        self.assertTrue((self.b / "result").exists())
+
+    def test_a_killed_programs_last_words_are_kept_although_it_may_not_be_traced(self):
+        (self.a / "log").write_text("old")
+        blind = ["setpriv", "--bounding-set", "-sys_ptrace"] if os.getuid() == 0 else []
+        program = Holder(self, self.new_mount("w0", wrapper=blind)[1])
+        self.assertEqual(program("import ctypes; ctypes.CDLL(None).prctl(4, 0); f = open('log', 'w'); "
+                                 "os.dup2(f.fileno(), 2); os.write(2, b'last words')"), "ok")
+        program.process.kill()
+        program.process.wait()
+        self.assertEqual((self.b / "log").read_text(), "last words")
+
+    def test_each_way_of_ending_its_privacy_publishes_it(self):
+        for step, name in (("os.fsync(f)", "f"), ("os.rename('f', 'g')", "g"), ("os.link('f', 'g')", "g"),
+                           ("fcntl.flock(f, fcntl.LOCK_SH)", "f"), ("f.close()", "f")):
+            with self.subTest(step):
+                shell("rm -f *; printf old > f", self.b)
+                writer = Holder(self, self.a)
+                self.assertEqual(writer("f = open('f', 'w+b', 0); f.write(b'new'); os.system('true')"), "ok")
+                self.assertEqual((self.b / "f").read_text(), "old")
+                self.assertEqual(writer(step), "ok")
+                self.assertEqual((self.b / name).read_text(), "new")
+                writer.end()
+
+    def test_it_stays_private_while_logs_and_growing_files_are_published(self):
+        shell("printf old > private; printf old > grown", self.b)
+        writer = Holder(self, self.a)
+        self.assertEqual(writer("p, g, s = open('private', 'wb', 0), open('grown', 'r+b', 0), "
+                                "open('synced', 'wb', 0); os.fsync(s); g.seek(3)"), "ok")
+        for count in 1, 2:
+            self.assertEqual(writer("[each.write(b'+') for each in (p, g, s)]"), "ok")
+            eventually(lambda: shell("cat grown synced", self.b) == "old" + "+" * 2 * count)
+        self.assertEqual((self.b / "private").read_text(), "old")
+
+    def test_an_edit_shows_at_any_close(self):
+        (self.b / "f").write_text("old")
+        writer = Holder(self, self.a)
+        self.assertEqual(writer("f = open('f', 'r+b', 0)"), "ok")
+        for letter, close, text in (("n", "os.close(os.dup(f.fileno()))", "nld"),
+                                    ("e", "os.system('true')", "ned"),
+                                    ("w", "open('f', 'r+').close()", "new")):
+            self.assertEqual(writer(f"f.write(b'{letter}'); {close}"), "ok")
+            self.assertEqual((self.b / "f").read_text(), text)
+
+    def test_an_exclusive_file_shows_once_another_machine_has_been_refused_its_name(self):
+        creator = Holder(self, self.a)
+        self.assertEqual(creator("f = open('lock', 'xb', 0); f.write(b'half')"), "ok")
+        with failing_with(self, errno.EEXIST):
+            open(self.b / "lock", "x")
+        self.assertEqual((os.listdir(self.b), (self.b / "lock").read_text()), (["lock"], ""))
+        self.assertEqual(creator("f.write(b' and half'); f.close()"), "ok")
+        self.assertEqual((self.b / "lock").read_text(), "half and half")
+
+    def hold(self):
+        """Starts a job that has ended a monitor, and waits for a line of input."""
+        (self.b / "f").write_text("old")
+        script = "sh -c 'printf held; kill $$' > f || true; touch stamp; echo; read"
+        job = self.enterContext(self.cluster.start(
+            "run", "--cwd", self.name, "--retries", "0", "--", "bash", "-c", script, stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+        job.stdout.readline()
+        self.assertEqual(shell("ls; cat f", self.b), "f\nstamp\nold")
+        return job
+
+    def test_a_held_file_appears_when_its_task_succeeds(self):
+        job = self.hold()
+        said = job.communicate(b"\n")[1]
+        self.assertEqual((job.returncode, (self.b / "f").read_text()), (0, "held"))
+        self.assertIn(f"{self.name}/f".encode(), said)
+
+    def test_the_task_fails_if_another_machine_has_replaced_it(self):
+        job = self.hold()
+        (self.b / "f").write_text("later")
+        job.communicate(b"\n")
+        self.assertEqual((job.returncode, (self.b / "f").read_text()), (125, "later"))
+        self.assertEqual(self.unfinished("f"), [b"held"])
