@@ -97,63 +97,89 @@ class OpenFilesCases(MountTest):
                         f"|assert os.stat('{name}').st_ino == number")
                 self.assertEqual(self.cluster.text("cat", f"{self.name}/{name}"), "new")
 
-    def test_a_rotated_files_edit_is_refused_and_kept(self):
+    def test_an_edit_follows_its_file_within_its_folder(self):
         shell("printf old > f", self.b)
         self.do("|f = open('f', 'r+b', 0)")
         shell("mv f older", self.b)
+        self.do("sh('printf new > t; mv t f')", "|f.write(b'O')", "|f.close()")
+        self.check(f="new", older="Old")
+
+    def test_it_is_refused_and_kept_if_its_file_has_left_the_folder(self):
+        shell("mkdir d; printf old > f", self.b)
+        self.do("|f = open('f', 'r+b', 0)")
+        shell("mv f d/older", self.b)
         self.do("sh('printf new > t; mv t f')", "|f.write(b'O')")
         self.check_refused("|f.close()")
-        self.check(f="new", older="old")
+        self.assertEqual(shell("cat f d/older", self.b), "newold")
         self.check_kept("f", "Old")
 
     def test_a_removed_files_writer_does_not_follow_its_names_next_file(self):
         self.do("|f = open('tmp', 'wb', 0); f.write(b'slow'); os.fsync(f)")
         shell("rm tmp", self.b)
-        self.do("sh('printf good > tmp; mv tmp final')", "|f.write(b'er'); f.close()")
+        self.do("sh('printf good > tmp; mv tmp final')")
+        self.check_refused("|f.write(b'er'); f.close()")
+        self.check(final="good")
+        self.check_kept("tmp", "slower")
+
+    def test_nor_does_a_private_file_which_goes_to_its_old_name(self):
+        shell("printf old > tmp", self.b)
+        self.do("|f = open('tmp', 'wb', 0); f.write(b'slow')")
+        shell("rm tmp; printf good > tmp; mv tmp final", self.b)
+        self.do("|f.write(b'er'); f.close()")
         self.check(final="good", tmp="slower")
 
     def test_a_writer_does_not_replace_the_file_that_has_taken_its_name(self):
-        for name, last, kept in (("1", "f.truncate(0)", ""), ("2", "f.write(b'er')", "older")):
-            self.do(f"|f = open('{name}', 'wb', 0); f.write(b'old'); os.fsync(f)")
-            shell(f"mv {name} moved; printf new > {name}", self.b)
-            self.check_refused(f"|{last}; f.close()")
-            self.assertEqual((self.b / name).read_text(), "new")
-            self.check_kept(name, kept)
+        for last, moved in (("f.truncate(0)", ""), ("f.write(b'er')", "older")):
+            self.do("|f = open('f', 'wb', 0); f.write(b'old'); os.fsync(f)")
+            shell("mv f moved; printf new > f", self.b)
+            self.do(f"|{last}; f.close()")
+            self.check(f="new", moved=moved)
 
-    def test_standard_error_goes_on_after_the_lines_of_its_successor(self):
-        self.do("|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)",
-                "|os.write(2, b'old'); os.fsync(2)")
-        shell("mv log older; printf 'new ' > log", self.b)
-        self.do("|os.write(2, b'one '); os.fsync(2)", "|os.write(2, b'two'); os.fsync(2)")
-        self.check(log="new one two", older="old")
+    def start_standard_error(self, flag, text):
+        self.new_driver()
+        shell("rm -f *", self.b)
+        self.do(f"|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.{flag}), 2)",
+                f"|os.write(2, {text!r}); os.fsync(2)")
 
-    def test_it_undoes_no_rotation_and_no_append(self):
-        for change, left in (("mv log older", {"log": "one two", "older": "old "}),
-                             ("truncate -s 0 log", {"log": "one two"}),
-                             ("printf 'new ' >> log", {"log": "old new one two"})):
-            shell("rm -f *", self.b)
-            self.do("|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)",
-                    "|os.write(2, b'old '); os.fsync(2)")
-            shell(change, self.b)
+    def test_standard_error_goes_on_after_the_lines_of_its_successor_only_if_it_appends(self):
+        for flag, left in (("O_APPEND", {"log": "new one two", "older": "old"}),
+                           ("O_TRUNC", {"log": "new ", "older": "oldone two"})):
+            self.start_standard_error(flag, b"old")
+            shell("mv log older; printf 'new ' > log", self.b)
             self.do("|os.write(2, b'one '); os.fsync(2)", "|os.write(2, b'two'); os.fsync(2)")
             self.check(**left)
-            self.assertEqual(self.sees("open('log').read()"), left["log"])
-            self.new_driver()
 
-    def test_nor_does_it_if_it_is_being_read_or_its_writer_takes_a_lock(self):
+    def test_it_undoes_no_rotation_and_otherwise_writes_as_on_a_local_disk(self):
+        for flag, change, left in (("O_APPEND", "mv log older", {"log": "one two", "older": "old "}),
+                                   ("O_APPEND", "truncate -s 0 log", {"log": "one two"}),
+                                   ("O_APPEND", "printf 'new ' >> log", {"log": "old new one two"}),
+                                   ("O_TRUNC", "mv log older", {"older": "old one two"}),
+                                   ("O_TRUNC", "truncate -s 0 log", {"log": "\0\0\0\0one two"}),
+                                   ("O_TRUNC", "printf 'new ' >> log", {"log": "old one two"})):
+            with self.subTest(flag=flag, change=change):
+                self.start_standard_error(flag, b"old ")
+                shell(change, self.b)
+                self.do("|os.write(2, b'one '); os.fsync(2)", "|os.write(2, b'two'); os.fsync(2)")
+                self.check(**left)
+                for name, text in left.items():
+                    self.assertEqual(self.sees(f"repr(open('{name}').read())"), repr(text))
+
+    def test_so_it_does_if_it_is_being_read_or_its_writer_takes_a_lock(self):
         lock = "|lock = open('lock', 'a'); fcntl.flock(lock, fcntl.LOCK_EX); lock.close()"
-        for step in "reader = open('log'); reader.read(); reader.read()", lock:
-            for change, left in ("printf 'new ' >> log", "old new "), ("truncate -s 0 log", ""):
-                with self.subTest(step=step, change=change):
-                    self.new_driver()
-                    shell("rm -f *", self.b)
-                    self.do("|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)",
-                            "|os.write(2, b'old '); os.fsync(2)", step)
+        for step in "reader = open('log'); reader.read(); reader.read()", lock, "|fcntl.flock(2, 2)":
+            for flag, change, left in (("O_APPEND", "printf 'new ' >> log", "old new "),
+                                       ("O_APPEND", "truncate -s 0 log", ""),
+                                       ("O_TRUNC", "printf 'new ' >> log", "old "),
+                                       ("O_TRUNC", "truncate -s 0 log", "\0" * 4)):
+                with self.subTest(step=step, flag=flag, change=change):
+                    self.start_standard_error(flag, b"old ")
+                    self.do(step)
                     shell(change, self.b)
                     for word in "one ", "two ", "three":
                         self.do(step.replace("open('log')", "reader"),
                                 f"|os.write(2, b'{word}'); os.fsync(2)")
                     self.assertEqual((self.b / "log").read_text(), left + "one two three")
+                    self.do("|os.close(2)")
 
     def test_truncating_an_open_log_erases_no_later_line(self):
         for unsaved in (b"", b"unsaved"):
@@ -231,14 +257,15 @@ class OpenFilesCases(MountTest):
                 self.do("|f.close()")
                 self.check(log="head later ")
 
-    def test_such_a_file_goes_on_as_a_shared_log(self):
-        shell("printf old > log", self.b)
-        self.do("|f = open('new', 'wb', 0); f.write(b'head '); os.rename('new', 'log')")
-        shell("printf 'one ' >> log", self.b)
-        self.do("|os.fsync(f)")
-        shell("printf 'two ' >> log", self.b)
-        self.do("|f.write(b'tail'); f.close()")
-        self.check(log="head one two tail")
+    def test_such_a_file_goes_on_as_a_shared_log_only_if_it_appends(self):
+        for way, text in (("ab", "head one two tail"), ("wb", "head tailtwo ")):
+            shell("printf old > log", self.b)
+            self.do(f"|f = open('new', '{way}', 0); f.write(b'head '); os.rename('new', 'log')")
+            shell("printf 'one ' >> log", self.b)
+            self.do("|os.fsync(f)")
+            shell("printf 'two ' >> log", self.b)
+            self.do("|f.write(b'tail'); f.close()")
+            self.check(log=text)
 
     def test_it_does_not_get_what_its_own_machine_adds_to_the_replaced_file(self):
         shell("printf old > log", self.b)
@@ -333,14 +360,18 @@ class OpenFilesCases(MountTest):
         self.check(g="new", h="new")
 
     def test_a_draft_hides_no_change_of_its_name(self):
-        for way, change in (("r+b", "mv f g; printf new > f"), ("wb", "mv f g; printf new > f"),
-                            ("r+b", "printf new > f"), ("r+b", "rm f")):
-            shell("rm -f *; printf old > f", self.b)
-            self.do(f"|f = open('f', '{way}', 0); f.write(b'X')")
-            shell(change, self.b)
-            self.assertEqual(self.sees("sorted(os.listdir())"), str(sorted(os.listdir(self.b))), change)
-            self.assertEqual(self.sees("open('f').read()"), "new" if "new" in change else "ENOENT", change)
-            (self.do if way == "wb" else self.check_refused)("|f.close()")
+        for way, change, seen, left in (("r+b", "mv f g; printf new > f", "new", {"f": "new", "g": "Xld"}),
+                                        ("wb", "mv f g; printf new > f", "new", {"f": "X", "g": "old"}),
+                                        ("r+b", "printf new > f", "Xew", {"f": "Xew"}),
+                                        ("r+b", "rm f", "ENOENT", {})):
+            with self.subTest(way=way, change=change):
+                shell("rm -f *; printf old > f", self.b)
+                self.do(f"|f = open('f', '{way}', 0); f.write(b'X')")
+                shell(change, self.b)
+                self.assertEqual(self.sees("sorted(os.listdir())"), str(sorted(os.listdir(self.b))))
+                self.assertEqual(self.sees("open('f').read()"), seen)
+                (self.do if left else self.check_refused)("|f.close()")
+                self.check(**left)
 
     def test_a_rewrite_whose_name_was_freed_undoes_no_later_change(self):
         for change, left in (("printf later >> f", {"f": "new later"}), ("rm f", {}),
@@ -448,13 +479,12 @@ class OpenFilesCases(MountTest):
                 self.do("|f.close()")
                 self.check(**left)
 
-    def test_renaming_an_edit_of_an_empty_file_keeps_anothers_save(self):
+    def test_renaming_an_edit_of_an_empty_file_keeps_the_rest_of_anothers_save(self):
         shell("touch f", self.b)
         self.do("|f = open('f', 'r+b', 0); f.write(b'edit')")
         shell("printf saved > f", self.b)
-        self.do("|os.rename('f', 'g')")
-        self.check_refused("|f.close()")
-        self.check(g="saved")
+        self.do("|os.rename('f', 'g')", "|f.close()")
+        self.check(g="editd")
 
     def test_a_folder_is_empty_although_a_file_is_being_written_in_the_last_of_its_name(self):
         self.do("os.mkdir('d')", "|f = open('d/f', 'wb', 0); f.write(b'text')")

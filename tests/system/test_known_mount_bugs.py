@@ -19,15 +19,6 @@ class KnownMountBugs(MountTest):
             shell("sync -f .", self.a)
             self.assertEqual((self.b / "scene").read_text(), "new")
 
-    @known_bug("a redirected log overwrites another machine's lines once its own machine has locked it")
-    def test_a_locked_standard_error_keeps_another_machines_line(self):
-        writer = Holder(self, self.a)
-        self.assertEqual(writer("os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2); "
-                                "os.write(2, b'old '); os.fsync(2)"), "ok")
-        shell("printf 'new ' >> log", self.b)
-        self.assertEqual(writer("fcntl.flock(2, fcntl.LOCK_EX); os.write(2, b'own'); os.fsync(2)"), "ok")
-        self.assertEqual((self.b / "log").read_text(), "old new own")
-
     @known_bug("a holder that has lost its lock reads what another process has brought into Linux's cache")
     def test_a_lost_locks_holder_cannot_read_the_next_holders_draft(self):
         (self.b / "db").write_text("old")

@@ -142,10 +142,12 @@ class LogOrderTest(MountTest):
             own.write(change.encode())
             self.assertEqual(follower.read(), change.encode())
 
-    def test_a_follower_keeps_its_bytes_when_the_closed_log_is_replaced(self):
-        (self.a / "log").touch()
-        follower = self.open("rb")
-        shell("echo line >> log", self.a)
-        self.assertEqual(follower.read(), b"line\n")
-        shell("echo other > log", self.a)
-        self.assertEqual(os.pread(follower.fileno(), 99, 0), b"line\n")
+    def test_a_follower_keeps_its_bytes_when_the_closed_log_is_replaced_by_another_machine(self):
+        for folder, text in (self.b, b"line\n"), (self.a, b"other\n"):
+            shell("rm -f log; touch log", self.a)
+            follower = self.open("rb")
+            shell("echo line >> log", self.a)
+            self.assertEqual(follower.read(), b"line\n")
+            shell("echo other > log", folder)
+            self.assertEqual((self.a / "log").read_text(), "other\n")
+            self.assertEqual(os.pread(follower.fileno(), 99, 0), text)

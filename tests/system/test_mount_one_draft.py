@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import errno
 import mmap
 import os
 import shutil
@@ -16,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import concurrent_writes
-from mounts import MountTest, failing_with, shell
+from mounts import MountTest, shell
 from test_mount_freshness import warm
 
 
@@ -173,17 +172,17 @@ class OneDraftTest(MountTest):
                 logger.write(b"end")
             self.assertEqual((self.b / "log").read_text(), left + "a0 b0 a1 b1 end")
 
-    def test_a_writer_that_truncated_still_replaces_after_an_fsync(self):
+    def test_a_writer_that_truncated_only_edits_after_an_fsync(self):
         with open(self.a / "f", "wb", buffering=0) as file:
             open(self.a / "f", "wb").close()
             file.write(b"one ")
             os.fsync(file.fileno())
             (self.b / "f").write_text("other")
             file.write(b"two")
-        self.assertEqual((self.b / "f").read_text(), "one two")
+        self.assertEqual((self.b / "f").read_text(), "othetwo")
 
-    def test_an_edit_is_refused_at_its_last_close_although_an_earlier_one_succeeded(self):
-        for way, later, text in (("a", b"x", "aldb"), ("w", b"", "b")):
+    def test_an_edit_that_goes_on_after_a_close_keeps_what_others_have_changed_since(self):
+        for way, later, text in (("a", b"x", "axdb"), ("w", b"", "b")):
             (self.a / "f").write_text("old")
             file = os.open(self.a / "f", os.O_RDWR)
             os.write(file, b"a")
@@ -191,8 +190,7 @@ class OneDraftTest(MountTest):
             with open(self.b / "f", way) as other:
                 other.write("b")
             os.write(file, later)
-            with failing_with(self, errno.ESTALE):
-                os.close(file)
+            os.close(file)
             self.assertEqual((self.b / "f").read_text(), text)
 
     def test_a_rename_before_the_close_never_shows_the_temporary_names_old_version(self):

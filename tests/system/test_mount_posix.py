@@ -98,14 +98,13 @@ class FilesTest(MountTest):
         self.assertCountEqual((self.a / "log").read_text().splitlines(),
                               [f"{side} {line}" for side in (True, False) for line in range(25)])
 
-    def test_an_edit_never_silently_undoes_another_machines(self) -> None:
+    def test_an_edit_changes_only_its_own_bytes_of_another_machines_version(self) -> None:
         (self.a / "f").write_bytes(b"0000")
         file = os.open(self.a / "f", os.O_RDWR)
         os.write(file, b"a")
         (self.b / "f").write_bytes(b"bbbb")
-        with failing_with(self, errno.ESTALE):
-            os.close(file)
-        self.assertEqual((self.a / "f").read_bytes(), b"bbbb")
+        os.close(file)
+        self.assertEqual([(folder / "f").read_bytes() for folder in (self.a, self.b)], [b"abbb"] * 2)
 
     def test_a_removed_file_stays_open(self) -> None:
         (self.a / "saved").write_bytes(b"kept")
@@ -119,12 +118,21 @@ class FilesTest(MountTest):
 
     def test_a_replaced_file_keeps_its_bytes_for_those_who_hold_it(self) -> None:
         old, new = b"o" * 3_000_000, b"n" * 2_000_000
-        for writer in (self.a, self.b):
+        for writer, name in ((self.a, "f"), (self.a, "new"), (self.b, "new")):
             (self.a / "f").write_bytes(old)
             with open(self.b / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
-                (writer / "f").write_bytes(new)
+                (writer / name).write_bytes(new)
+                (writer / name).rename(writer / "f")
                 self.assertTrue((self.b / "f").read_bytes() == new)
                 self.assertTrue(mapped[:] == old and file.read() == old)
+
+    def test_they_see_a_rewrite_by_their_own_machine(self) -> None:
+        old, new = b"o" * 3_000_000, b"n" * 2_000_000
+        (self.a / "f").write_bytes(old)
+        with open(self.b / "f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
+            self.assertTrue(mapped[:] == old)
+            (self.b / "f").write_bytes(new)
+            self.assertTrue(mapped[:len(new)] == new and file.read() == new)
 
     def test_shell_redirections_publish_once_and_whole(self) -> None:
         (self.a / "f").write_text("old\n")

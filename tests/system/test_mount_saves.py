@@ -131,39 +131,29 @@ class SavesTest(MountTest):
             os.close(creator)
             self.assertEqual(sorted((self.b / name).read_text()), list(text))
 
-    def test_every_edit_whose_close_succeeded_is_saved(self):
+    def test_edits_that_are_closed_at_the_same_moment_are_all_saved(self):
         together = threading.Barrier(2, timeout=120)
 
         def edit(folder):
-            confirmed = []
             for turn in range(60):
-                file = os.open(folder / "f", os.O_RDWR)
-                offset = 2 * turn + (folder == self.a)
-                os.pwrite(file, b"x", offset)
-                together.wait()
-                try:
-                    os.close(file)
-                    confirmed.append(offset)
-                except OSError as error:
-                    self.assertEqual(error.errno, errno.ESTALE)
-            return confirmed
+                with open(folder / "f", "r+b", buffering=0) as file:
+                    os.pwrite(file.fileno(), b"x", 2 * turn + (folder == self.a))
+                    together.wait()
 
         (self.a / "f").write_text("." * 120)
         with ThreadPoolExecutor(2) as pool:
-            confirmed = sorted(sum(pool.map(edit, (self.a, self.b)), []))
-        self.assertGreater(len(confirmed), 0)
-        self.assertEqual([at for at, byte in enumerate((self.a / "f").read_text()) if byte == "x"], confirmed)
+            list(pool.map(edit, (self.a, self.b)))
+        self.assertEqual([(folder / "f").read_text() for folder in (self.a, self.b)], ["x" * 120] * 2)
 
-    def test_an_edit_gives_way_to_one_that_has_been_closed_once(self):
+    def test_an_edit_keeps_one_that_has_been_closed_once(self):
         (self.a / "f").write_text("..")
         first, second = (os.open(folder / "f", os.O_RDWR) for folder in (self.a, self.b))
         os.pwrite(first, b"a", 0)
         os.close(os.dup(first))
         os.pwrite(second, b"b", 1)
-        with failing_with(self, errno.ESTALE):
-            os.close(second)
+        os.close(second)
         os.close(first)
-        self.assertEqual((self.b / "f").read_text(), "a.")
+        self.assertEqual((self.b / "f").read_text(), "ab")
 
     def test_an_edit_that_was_closed_while_a_child_keeps_it_open_goes_before_later_changes(self):
         # The top-level directories are in different groups.
@@ -393,10 +383,8 @@ class SavesTest(MountTest):
                 fcntl.lockf(second, fcntl.LOCK_EX, 4, 4)
                 os.pwrite(second.fileno(), b"BBBB", 4)
             pages[:4] = b"AAAA"
-            for call in (pages.flush, first.close):
-                with failing_with(self, errno.ESTALE):
-                    call()
-        self.assertEqual((self.b / "f").read_text(), "....BBBB")
+            pages.flush()
+        self.assertEqual((self.b / "f").read_text(), "AAAABBBB")
 
     def test_a_machine_that_once_truncated_a_file_keeps_anothers_locked_range(self):
         with open(self.a / "f", "w+b", buffering=0) as first:
@@ -409,7 +397,7 @@ class SavesTest(MountTest):
             os.pwrite(first.fileno(), b"AAAA", 0)
         self.assertEqual((self.b / "f").read_text(), "AAAABBBB")
 
-    def test_a_writer_that_truncates_it_later_replaces_again(self):
+    def test_a_writer_that_truncates_it_later_replaces_it_once(self):
         (self.a / "f").write_text("..")
         with open(self.a / "f", "r+b", buffering=0) as first:
             fcntl.lockf(first, fcntl.LOCK_EX)
@@ -417,10 +405,12 @@ class SavesTest(MountTest):
             fcntl.lockf(first, fcntl.LOCK_UN)
             with open(self.a / "f", "wb", buffering=0) as later:
                 later.write(b"one ")
+                (self.b / "f").write_text("an earlier one")
                 os.fsync(later.fileno())
+                self.assertEqual((self.b / "f").read_text(), "one ")
                 (self.b / "f").write_text("other")
                 later.write(b"two")
-        self.assertEqual((self.b / "f").read_text(), "one two")
+        self.assertEqual((self.b / "f").read_text(), "othetwo")
 
     def test_another_program_that_renames_a_file_publishes_its_edit_so_far(self):
         program = ("import os, sys; file = os.open('take', os.O_RDWR); os.write(file, b'ED')\n"

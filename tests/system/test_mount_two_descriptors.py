@@ -5,7 +5,6 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -76,27 +75,24 @@ class TwoDescriptors(MountTest):
         shell("printf second > f", self.a)
         self.assertEqual(os.pread(reader, 99, 0), b"second")
 
-    @known_bug("a locked descriptor cannot be opened again for writing while it follows another's draft")
     def test_it_opens_its_descriptor_again_after_a_rewrite(self):
         reader = self.locked_reader()
         (self.a / "f").write_bytes(b"second")
         shell(f"printf ' third' >> /proc/{os.getpid()}/fd/{reader}", self.a)
+        self.assertEqual([os.pread(reader, 99, 0), (self.b / "f").read_bytes()], [b"second third"] * 2)
 
-    @known_bug("a lock's holder misses its own rewrite of a file that has been appended to")
     def test_it_sees_its_rewrite_after_an_append(self):
         reader = self.locked_reader()
         shell("printf ' more' >> f", self.a)
         (self.a / "f").write_bytes(b"second")
         self.assertEqual(os.pread(reader, 99, 0), b"second")
 
-    @known_bug("a lock's holder misses its own writes through an inode that another process has open")
     def test_it_sees_its_rewrite_although_another_process_has_the_file_open(self):
         reader = self.locked_reader()
         self.assertEqual(Holder(self, self.a)("f = open('f')"), "ok")
         (self.a / "f").write_bytes(b"second")
         self.assertEqual(os.pread(reader, 99, 0), b"second")
 
-    @known_bug("an edit through another descriptor than the locked one is not merged with other ranges")
     def test_another_machine_may_change_another_range_meanwhile(self):
         here, there = Holder(self, self.a), Holder(self, self.b)
         for descriptor, text in ("locked", "first"), ("other", "second"):

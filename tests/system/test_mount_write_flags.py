@@ -11,7 +11,6 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import known_bug
 from mounts import MountTest, failing_with, shell
 from test_mount_one_draft import repeating
 
@@ -122,7 +121,6 @@ class WriteFlagsTest(MountTest):
             os.fsync(file)
             self.assertEqual((self.b / str(flags)).read_bytes(), b"AB23456789\0Z")
 
-    @known_bug("such a write is appended if the mount cannot see its call")
     def test_so_it_does_then_if_the_mount_cannot_see_the_call(self):
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         file = self.open(folder / "f", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
