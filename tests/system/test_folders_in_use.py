@@ -48,7 +48,9 @@ class FoldersInUse(MountTest):
         shell("mkdir c d", self.a)
         with open(self.a / "c/f", "x") as file:
             os.rename(self.a / "c/f", self.a / "d/f")
-            self.assert_stays()
+            self.assertEqual(os.listdir(self.b / "d"), ["f"])
+            with failing_with(self, errno.ENOTEMPTY):
+                os.rmdir(self.b / "d")
             os.rmdir(self.b / "c")
             file.write("whole")
         self.assertEqual((self.b / "d/f").read_text(), "whole")

@@ -122,7 +122,7 @@ class HardLinks(MountTest):
             draft.write(b"new")
             os.rename(self.a / "new", self.a / "g")
             self.assertEqual((self.a / "f").stat().st_nlink, 1)
-            self.assertEqual(((self.b / "g").read_text(), (self.b / "f").stat().st_nlink), ("old", 2))
+            self.assertEqual(((self.b / "g").read_text(), (self.b / "f").stat().st_nlink), ("new", 1))
         self.assert_count("f", 1)
 
     def test_nor_a_task_an_output_that_it_has_replaced(self):

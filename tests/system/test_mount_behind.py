@@ -165,11 +165,12 @@ class BehindTest(MountTest):
             import ctypes, functools, os, time
             file = os.open("{first_name}", os.O_WRONLY | os.O_CREAT)
             {AS_STANDARD_OUTPUT}
-            os.write(file, b"whole")
+            os.write(file, b"who")
             if os.fork() == 0:
                 set_name = functools.partial(ctypes.CDLL(None).prctl, 15)
                 set_name(b"{mark}")
                 os.read(0, 1)
+                os.write(file, b"le")
                 os.close(file)
                 set_name(b"closed")
             else:
@@ -181,7 +182,7 @@ class BehindTest(MountTest):
         name = eventually(lambda: name_file_of(mark))
         self.cluster.run("fault", "net", "--delay", "60ms")
         self.addCleanup(self.cluster.run, "fault", "net")
-        self.assertEqual(os.listdir(self.b / "d"), [])
+        self.assertEqual((self.b / "d/f").read_text(), "who")
         job.stdin.write(b"\n")
         job.stdin.flush()
         while name.read_text() != "closed\n":
@@ -259,7 +260,7 @@ class BehindTest(MountTest):
         create("dropped")
         self.assertRaises(FileExistsError, (self.b / "d/held").mkdir)
 
-    def test_a_log_is_saved_by_its_writers_close_and_not_for_each_child(self):
+    def test_a_log_is_saved_by_any_close_and_not_again_for_each_child(self):
         web = Dashboard(self.cluster)
         self.addCleanup(web.close)
 
@@ -271,7 +272,9 @@ class BehindTest(MountTest):
         with open(self.a / "log", "a", buffering=1) as log:
             for line in lines.splitlines(keepends=True):
                 log.write(line)
+            for _ in range(200):
                 subprocess.run(["true"], check=True)
+                self.assertEqual((self.b / "log").read_text(), lines)
             subprocess.run(["echo", "child"], stdout=log, check=True)
             self.assertEqual((self.b / "log").read_text(), lines + "child\n")
             writer = threading.Thread(target=log.write, args=["thread\n"])

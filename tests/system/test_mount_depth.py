@@ -17,8 +17,8 @@ assert open("file").read() == "deep"
 class DepthTest(MountTest):
     shape = {"workstations": 2, "processors": 1}
 
-    def test_a_job_nests_directories_deeply_and_is_killed_while_it_writes_there(self):
-        ending = 'os.write(os.open("half", os.O_CREAT | os.O_WRONLY), b"half"); os.kill(os.getpid(), 9)'
+    def test_a_job_nests_directories_deeply_and_crashes_while_it_writes_there(self):
+        ending = 'os.write(os.open("half", os.O_CREAT | os.O_WRONLY), b"half"); os.abort()'
         self.job(NEST.format(8000, ending) + " || true", status=125, seconds=300)
         self.job("true")
 

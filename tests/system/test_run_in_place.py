@@ -31,7 +31,7 @@ class InPlace(MountTest):
         self.assertEqual(self.cluster.json("run", "--", "sh", "-c", "kill $$", status=143)["ending"],
                          "signalled")
 
-    def test_ctrl_c_stops_a_loop_and_leaves_the_old_file(self):
+    def test_ctrl_c_stops_a_loop_and_leaves_the_old_file_in_the_history(self):
         (self.a / "1").write_text("good")
         shell = self.start_shell("""for frame in 1 2; do
             wick run -- sh -c "echo half; echo started >&2; test $frame = 2 || exec sleep 100" > $frame
@@ -39,7 +39,8 @@ class InPlace(MountTest):
         self.assertEqual(shell.stderr.readline(), b"started\n")
         os.killpg(shell.pid, signal.SIGINT)
         self.assertEqual(shell.wait(60), -signal.SIGINT)
-        self.assertEqual(os.listdir(self.b), ["1"])
+        self.assertEqual((os.listdir(self.b), (self.b / "1").read_text()), (["1"], "half\n"))
+        self.cluster.run("restore", f"{self.name}/1")
         self.assertEqual((self.b / "1").read_text(), "good")
 
     def test_output_that_cannot_be_written_is_no_definite_error(self):
