@@ -95,7 +95,7 @@ class Records(Story):
         for name in self.names:
             with contextlib.suppress(FileNotFoundError), open(self.watched / name) as file:
                 self.inodes[name] = os.fstat(file.fileno()).st_ino
-                found += [(record, name) for record in file.read().split()]
+                found += [(record, name) for record in file.read().replace("\0", " ").split()]
         # A rewrite whose file another machine has renamed is saved whole under the old name.
         once = [(record, self.writer_of[record].only_appends() or name) for record, name in found]
         self.require(len(set(once)) == len(once), f"a record is there twice in {found}")
@@ -177,7 +177,8 @@ class Records(Story):
     def write(self, handle=None):
         if not (handle := handle or self.any_handle()):
             return
-        record = f"r{next(self.numbers)}"
+        # All are of one length, so an edit that meets another machine's record replaces it whole.
+        record = f"r{next(self.numbers):04}"
         self.writer_of[record] = handle
         for each in handle.sharers:
             each.saved_as = None
@@ -242,8 +243,9 @@ class Records(Story):
         if self.change_name(process, "rename", old, new):
             self.end(process, new)
             self.kept = {(record, new if name == old else name) for record, name in self.kept}
-            # Another machine's unsaved lines may have been saved just before.
-            for each in self.at(process, old) + [each for each in self.handles if each.saved_as is None]:
+            # Another machine's unsaved lines may have been saved just before, and its edits follow the file.
+            for each in self.at(process, old) + [each for each in self.handles
+                                                 if each.saved_as is None or not each.only_appends()]:
                 for sharer in each.sharers if old in each.names else ():
                     sharer.names.add(new)
 

@@ -136,6 +136,7 @@ class OpenFilesCases(MountTest):
             self.check(f="new", moved=moved)
 
     def start_standard_error(self, flag, text):
+        self.driver.communicate(timeout=120)
         self.new_driver()
         shell("rm -f *", self.b)
         self.do(f"|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.{flag}), 2)",

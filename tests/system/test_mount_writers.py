@@ -3,7 +3,6 @@
 import os
 import re
 import signal
-import time
 from pathlib import Path
 
 from cluster import CORES, SANITIZED, eventually, pids_of
@@ -202,13 +201,14 @@ mapped("third")""")
         (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
                                             touch started; sleep 600 3>&- & wait""")
         command = f"bash careless {os.urandom(8).hex()}"
-        job = self.cluster.text("submit", "--cwd", self.name, "--", *command.split())
+        # An isolated job's close is saved behind it, and that outlasts the outage.
+        self.cluster.configure(jobs_may_use_network=True)
+        job = self.cluster.text("submit", "--cwd", self.name, "--network", "--", *command.split())
         eventually((self.b / "started").exists)
         eventually(lambda: len(pids_of(command)) == 1)
         self.cluster.run("fault", "kill", "s0", "s1", "s2")
         os.kill(pids_of(command)[0], signal.SIGUSR1)
         eventually(lambda: not pids_of(command), 90)
-        time.sleep(32)  # A job's close returns at once, and its save is tried for 30 s.
         for server in ("s0", "s1", "s2"):
             self.cluster.run("node", "start", server)
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)

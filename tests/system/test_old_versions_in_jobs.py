@@ -1,4 +1,4 @@
-"""A job that has rewritten a file, and still has a descriptor for the version before."""
+"""A job that has rewritten a file, and still has a descriptor from before that."""
 
 from mounts import MountTest, shell
 
@@ -21,11 +21,9 @@ class OldVersionsTest(MountTest):
         self.job(REWRITE + "touch -d @1000 /proc/self/fd/3", "--output=out")
         self.assertEqual(shell("cat out; stat -c %Y out", self.b), "new\n1000\n")
 
-    def test_a_task_that_writes_two_versions_of_an_output_fails(self) -> None:
-        done = self.job(REWRITE + "echo other > /proc/self/fd/3", "--output=out", status=None)
-        self.assertIn(b"two versions", done.stderr)
-        self.assertNotEqual(done.returncode, 0)
-        self.assertEqual((self.b / "out").read_text(), "old\n")
+    def test_so_do_bytes(self) -> None:
+        done = self.job(REWRITE + "echo other > /proc/self/fd/3; cat out - <&3", "--output=out")
+        self.assertEqual((done.stdout, (self.b / "out").read_text()), (b"other\nother\n", "other\n"))
 
     def test_a_line_that_is_appended_through_it_follows_the_new_bytes(self) -> None:
         self.job(REWRITE + "echo more >> /proc/self/fd/3")
