@@ -30,7 +30,6 @@ wick cat /frame
 until wick cat /log; do sleep 0.2; done
 until wick history /told | grep -q unfinished; do sleep 0.2; done
 ls studio | grep -v probe
-wc -c < studio/told
 """
 
 # A tenth of the disk stays free, which is less than the servers keep for their own work.
@@ -56,8 +55,7 @@ class FullDisks(ClusterTest):
         apart = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
         done = subprocess.run([*apart, "bash", "-ec", SCRIPT], cwd=cluster.scratch, env=cluster.env,
                               capture_output=True, text=True, timeout=240)
-        self.assertEqual(done.stdout.split(), ["0", "old", "half", "logged", "frame", "log", "told", "0"],
-                         done.stderr)
+        self.assertEqual(done.stdout.split(), ["0", "old", "half", "logged", "frame", "log"], done.stderr)
 
     def test_top_tells_of_a_small_disk_that_has_only_its_reserve_left(self):
         cluster = self.new_cluster()

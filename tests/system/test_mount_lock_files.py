@@ -4,7 +4,7 @@ import fcntl
 import os
 import signal
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -156,7 +156,6 @@ class LockFiles(MountTest):
         self.assertEqual([writer.answer() for writer in writers], ["ok"] * 6)
         self.assertEqual(self.cluster.run("cat", f"{self.name}/f").stdout, bytes([100] * 6))
 
-    @known_bug("an open file that was made with O_EXCL is both taken and missing on another machine")
     def test_whoever_is_refused_its_name_finds_the_file(self):
         self.assertEqual(Holder(self, self.a)("f = open('swap', 'xb', 0); f.write(b'mine')"), "ok")
         self.assertRaises(FileExistsError, open, self.b / "swap", "x")

@@ -2,7 +2,6 @@
 
 import subprocess
 
-from cluster import eventually, known_bug
 from mounts import MountTest, shell
 
 PROGRAM = """
@@ -35,10 +34,10 @@ class UnmappingJobs(MountTest):
         self.assertEqual([job.wait(60) for job in self.unmap_together("")], [0, 0])
         self.assertEqual(shell("cat x/f y/f", self.b), "yx")
 
-    @known_bug("jobs deadlock as they unmap files that they have locked")
     def test_they_do_not_even_if_they_have_locked_the_files(self):
         jobs = self.unmap_together("os.lockf(file, os.F_LOCK, 0)")
-        eventually(lambda: [job.poll() for job in jobs] == [0, 0], 5, "the jobs' end")
+        self.assertEqual([job.wait(60) for job in jobs], [0, 0])
+        self.assertEqual(shell("cat x/f y/f", self.b), "yx")
 
     def unmap_together(self, before_close):
         for folder in "xy":

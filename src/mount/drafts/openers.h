@@ -1,10 +1,11 @@
-// The processes that have opened a file for writing, or have emptied it, and are not known to have closed it.
+// The processes that have opened a file for writing, or have emptied it, until their handles are released.
 // Linux does not say reliably who writes, and sends a close for every child that inherits a descriptor.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -13,11 +14,19 @@ namespace wick::mount {
 class Openers {
  public:
   void add(pid_t process, uint64_t handle) { all_.emplace(process, handle); }
-  void closed_by(pid_t process) {
-    all_.erase(all_.lower_bound({process, 0}), all_.lower_bound({process + 1, 0}));
-  }
   void released(uint64_t handle) {
-    std::erase_if(all_, [&](const auto& each) { return each.second == handle; });
+    const auto is_its = [&](const auto& each) { return each.second == handle; };
+    std::erase_if(all_, is_its);
+    std::erase_if(opening_, is_its);
+  }
+
+  // The truncation of an `O_TRUNC` open names no handle. It follows its thread's open at once, whereas one by
+  // name follows a lookup.
+  void note_open(pid_t thread, uint64_t handle) { opening_[thread] = handle; }
+  // Gives the handle, or 0.
+  uint64_t end_open(pid_t thread) {
+    const auto open = opening_.extract(thread);
+    return open ? open.mapped() : 0;
   }
 
   bool includes(pid_t process) const {
@@ -31,6 +40,7 @@ class Openers {
 
  private:
   std::set<std::pair<pid_t, uint64_t>> all_;
+  std::map<pid_t, uint64_t> opening_;  // By thread.
 };
 
 }  // namespace wick::mount

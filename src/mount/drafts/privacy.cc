@@ -62,6 +62,11 @@ void Privacy::watch_for_standard_error(Inode& file, pid_t process) {
   });
 }
 
+bool Privacy::puts_log_in_place(Inode& file, pid_t thread) const {
+  return file.writing->is_log && file.entry.version == 0 && file.entry.size == 0 &&
+         keeps_copy(file, thread, processes_.closer(thread));
+}
+
 Fate Privacy::fate_after(int signal, bool is_opener, bool is_output) const {
   const bool for_job = processes_.for_job();
   if (signal == 0) return Fate::none;
@@ -80,7 +85,6 @@ void Privacy::note_close(Inode& file, pid_t thread, bool is_output) {
     if (file.entry.size == 0 && writing.is_private()) watch_for_standard_error(file, closer.process);
     return;
   }
-  writing.openers.closed_by(closer.process);
   if (writing.fate == Fate::none) writing.is_unseen = false;
 }
 

@@ -20,6 +20,9 @@ class Privacy {
   // neither.
   void note_close(Inode& file, pid_t thread, bool is_output);
 
+  // Whether the closer of a new log has written nothing, and has only moved its descriptor, as a shell does.
+  bool puts_log_in_place(Inode& file, pid_t thread) const;
+
  private:
   bool keeps_copy(Inode& file, pid_t thread, const Closer& closer) const;
   void watch_for_standard_error(Inode& file, pid_t process);
