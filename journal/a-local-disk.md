@@ -1,0 +1,46 @@
+# The mount's files behave as on a local disk
+
+## The problem
+
+Release 0.4.0 published a file at its last close, unless a writer had been killed. Linux tells a FUSE server neither which close is the last nor who wrote, so the mount inferred both, from pending versions,
+process trees, exit statuses and descriptors. It also gave a file's readers and writers different inodes. While that release was made, its known issues went from 50 to 73, and about two fifths of the new ones came
+from its own fixes. Plain use failed: a program missed its own edit through a second descriptor, `monitor > stats & kill $!` left no file, a closed file waited for a pool of workers, and two machines could not write
+halves of one file. [The earlier rules](five-rules.md) and [sequels](sequels.md) are what this replaces.
+
+## The options
+
+| Rule | Result |
+| --- | --- |
+| Publish at every close | A lost processor left half a file, which a retried `make` trusted |
+| Wait for the last close | Files hid behind idle forks, and sound jobs failed |
+| Publish at every close, but keep a new or emptied file private until its opener has closed it | Chosen. A prototype of under 200 lines was run on 79 cases beside a local disk. A killed or lost `tool > out` kept the old version |
+
+What is given up is in the changelog. The largest loss is that `dash -c 'tool > out'` on a workstation leaves half a file if the tool crashes, since dash is the opener. A local disk does the same.
+
+## Choices within it
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| When is an opener's other copy looked for? | Only while the file is empty or had one before, or at each of its closes | At each. Otherwise bash's `exec 3> f; echo half >&3` publishes at once |
+| What does a merged save do to the draft? | Swap it for the merged one, as before, or leave it | Leave it. The size then never changes outside Linux's turn, and the draft is always what the pages were read from |
+| What has a mapping changed? | Whole pages, or the bytes that differ | The bytes, up to 65,536 ranges. Whole pages would undo another machine's locked range in silence |
+| A write into bytes that were appended and are unsaved | An edit at that offset, or part of the appended tail | The tail. An edit would overwrite another machine's lines |
+| Does an isolated job's close wait? | Always, or leave it to the release under a claim | The release, as before. If the file is still open at the job's next change, output or recall, it is published then |
+| `FUSE_ATOMIC_O_TRUNC` | Keep it, or do without | Without. In a prototype 37,169 of 51,426 racing appends were misplaced with it, and 0 of 53,113 without. It costs one more request for each `>` on an existing file |
+| Followers of a log that their machine appends to | One inode, or their own as before | Their own. With one, the prototype gave torn lines |
+| How does a creator learn that its name is wanted? | Any recall, or a flag in it | The flag. A job's reservation is recalled by every lookup, which would show viewers an empty frame |
+
+## What went wrong on the way
+
+- Without atomic truncation, `open(O_TRUNC)` and `truncate(path, 0)` are the same request. Giving it to any handle of that thread kept a log's truncation unpublished, and it later erased another machine's lines. The generated
+  stories found that in 9 seeds of 300. A truncation by name follows a lookup, and the open's does not.
+- An opener was forgotten at its close. A lock that was lost during that close then fenced nobody, and an empty file replaced the next holder's version.
+- Pending versions had also kept two jobs from deadlocking as each unmapped a file in the other's claimed folder. Now no recall waits for such a release, which ends the case of locked files too.
+- A child's `execve` closes its parent's descriptors, and waited 30 s for a write that had yet to change anything. A file now counts as changed only once a write has taken effect.
+- Four looks at waiting threads were meant to be enough. But `tool > log 2>&1` sends no request for the `2>&1`, so a tool that crashed before its first line failed its task. The delayed look at its standard error stayed.
+- An exclusive file that had been shown empty counted as emptied, and its idle creator's lock then erased what another machine had written.
+
+## What it costs
+
+No timings were taken. By count of commits: a workstation's close takes one where it took two, so a close and a rename take two as before, and git's link and removal of an object take one more.
+Each child's close of a changed log or edit now takes a commit.
