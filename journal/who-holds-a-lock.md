@@ -27,3 +27,28 @@ An independent check of the first version found these.
 | A lock should fail if one of the taker's edits is out of date | `sqlite3` failed for a descriptor that it had merely inherited | Only that file's save fails |
 | A look in `/proc` at each lock is cheap | Beside any open log, a `SELECT` took 1.7 ms instead of 0.05, and 12 ms with 800 descriptors, on a loaded machine | A log that can only be appended to needs no look. Beside another process's other unsaved files, that cost stands |
 | Only takers need refreshing | A child read a stale counter under its parent's lock | Descendants that have the lock file are refreshed too |
+
+## Release 0.5.0: nobody is traced
+
+**The problem.** The tracing could not be made right: `/proc` does not say which open a descriptor is, so two daemons shared each other's locks. It also put a look in `/proc` before every change while any lock was held.
+
+The option that was first dismissed became possible once only a *private* file needs hiding. Any close publishes an edit anyway, so a stranger loses nothing if an unlock does. So a lock updates and publishes the whole machine, but for
+others' private files. Only the fence still picks processes, by the one fact that is cheap: descent from whoever opened or locked the descriptor.
+
+| Median in ms, three alternating runs on a loaded machine, with the new rules for files | 0.4.0 | Now |
+| --- | --- | --- |
+| A SQLite commit | 10.0, 11.0, 10.2 | 11.8, 9.7, 10.7 |
+| The same in WAL mode | 15.0, 14.7, 12.2 | 12.4, 12.1, 9.7 |
+| `flock` and its unlock | 0.21, 0.21, 0.15 | 0.07, 0.13, 0.11 |
+| The same beside a stranger's 20 files that are open for reading and writing | 23.1, 22.4, 21.3 | 1.9, 1.1, 1.4 |
+
+Those 20 files lose their cached pages at each unlock, which is the only way to have Linux send a mapping's stores. That cost to their readers was not measured.
+
+**What is given up.** A daemon that locks, forks and lets its parent end is fenced no more, and its later changes replace the next holder's, which stay in the history. A parent's last close would have shown its children
+while they still were its own, but Linux sends none for a descriptor that only reads. Fencing every orphan would fail a whole desktop, whose programs are all adopted.
+
+| Wrong guess | What happened | Now |
+| --- | --- | --- |
+| The unlock can publish a dead holder's journal | Linux may release the journal before an `flock`'s file, and the release drops it | The journal's own close publishes it, if its dying opener holds an exclusive lock |
+| The files to fence are those whose openers are covered | A close takes its process off that list before it saves. The refused save was sent again without the lock, and emptied the next holder's file | The list keeps closers until the release |
+| A change that was admitted needs no second check | It can wait for its turn past the loss | Its draft is fenced afterwards |

@@ -1,11 +1,11 @@
-"""A lock refreshes, publishes and fences the files of processes that have inherited it, or them."""
+"""What a lock does to the files of processes that have inherited it, or them, and to strangers'."""
 
 import fcntl
 import signal
 import subprocess
 import unittest
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, shell
 
 # `pause` lets the test act, and `fork` goes on in a child.
@@ -85,11 +85,12 @@ class Heirs(MountTest):
             self.assertEqual(self.go_on(), "b'newnew'")
             self.end()
 
-    def test_but_no_strangers(self):
-        with open(self.a / "table", "r+") as stranger:
-            self.under_lock("printf new > table")
+    def test_and_a_strangers_that_can_write_but_none_that_only_reads(self):
+        (self.b / "texture").write_text("old")
+        with open(self.a / "table", "r+") as writer, open(self.a / "texture") as reader:
+            self.under_lock("printf new | tee table > texture")
             shell("flock lock true", self.a)
-            self.assertEqual(stranger.read(), "old")
+            self.assertEqual((writer.read(), reader.read()), ("new", "old"))
 
     def test_a_lock_refreshes_a_ledger_that_has_an_unsaved_line(self):
         self.start("f = open('table', 'a+b', 0); pause(); f.write(b' note')\n"
@@ -109,17 +110,19 @@ class Heirs(MountTest):
         self.check_next_taker_reads("new", "flock(lock := open('lock'), LOCK_EX); fork()\n"
                                     "f = open('table', 'wb', 0); f.write(b'new'); flock(lock, LOCK_UN)")
 
-    def test_so_does_its_last_close(self):
-        self.check_next_taker_reads("new", "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
-                                    "fork(lambda: (lock.close(), os.write(w, b'.'))); os.read(r, 1)\n"
-                                    "f = open('table', 'wb', 0); f.write(b'new'); lock.close()")
-
-    def test_a_parents_unlock_publishes_no_half_file_of_a_child(self):
-        for mode in "r+b", "wb":
+    def test_its_last_close_publishes_its_edit_but_not_its_private_file(self):
+        for mode, wanted in ("r+b", "new"), ("wb", "old"):
             self.check_next_taker_reads(
-                "old", "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
-                "fork(lambda: (os.read(r, 1), flock(lock, LOCK_UN)))\n"
-                f"f = open('table', '{mode}', 0); f.write(b'ne'); os.write(w, b'.')")
+                wanted, "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
+                "fork(lambda: (lock.close(), os.write(w, b'.'))); os.read(r, 1)\n"
+                f"f = open('table', '{mode}', 0); f.write(b'new'); lock.close()")
+
+    def test_a_parents_unlock_publishes_a_childs_edit_but_not_its_private_file(self):
+        for mode, wanted in ("r+b", "ned"), ("wb", "old"):
+            self.check_next_taker_reads(
+                wanted, "flock(lock := open('lock'), LOCK_EX); r, w, done = *os.pipe(), os.pipe()\n"
+                "fork(lambda: (os.read(r, 1), flock(lock, LOCK_UN), os.write(done[1], b'.')))\n"
+                f"f = open('table', '{mode}', 0); f.write(b'ne'); os.write(w, b'.'); os.read(done[0], 1)")
 
     def test_nor_does_a_strangers_lock_that_of_an_orphan_with_the_same_lock_file(self):
         self.start("lock = open('lock'); orphan(); pause()\n"
@@ -139,7 +142,6 @@ class Heirs(MountTest):
         holder.communicate()
         self.assertEqual(self.under_lock("cat table"), "old")
 
-    @known_bug("two daemons' opens of one lock file cannot be told apart")
     def test_even_if_that_has_inherited_its_lock(self):
         self.start("flock(lock := open('lock'), LOCK_EX); orphan(); pause()", self.a)
         holder = self.program
@@ -156,14 +158,14 @@ class Heirs(MountTest):
         self.under_lock("printf new > table")
         self.assertEqual(self.go_on(), "new")
 
-    def test_an_inherited_edit_that_is_out_of_date_fails_only_its_own_close(self):
+    def test_an_inherited_edit_that_is_out_of_date_is_added_to_the_new_version(self):
         edit = open(self.a / "table", "r+b", 0)
         with subprocess.Popen(["sh", "-c", "cat; flock lock true"], cwd=self.a, stdin=subprocess.PIPE,
                               pass_fds=[edit.fileno()]) as child:
             edit.write(b"x")
             (self.b / "table").write_text("new")
-        self.assertRaises(OSError, edit.close)
-        self.assertEqual((child.returncode, (self.b / "table").read_text()), (0, "new"))
+        edit.close()
+        self.assertEqual((child.returncode, (self.b / "table").read_text()), (0, "xew"))
 
     def test_unmapping_an_old_view_keeps_a_newer_lock(self):
         self.start("libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"
@@ -187,19 +189,31 @@ class Heirs(MountTest):
         shell("mkdir neighbours", folder)  # The servers' answer tells the mount of the loss.
         return folder
 
-    def test_a_daemon_is_fenced(self):
-        self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan()\n"
+    def test_a_daemon_that_has_locked_an_inherited_file_is_fenced_with_its_children(self):
+        self.lose_lock("lock = open('lock'); orphan(); flock(lock, LOCK_EX)\n"
                        "f = open('table', 'r+b', 0); f.write(b'bad'); pause(); pause(outcome(f.close))\n"
-                       "orphan(); pause(outcome(lambda: os.unlink('table')))\n"
+                       "fork(lock.close); pause(outcome(lambda: os.unlink('table')))\n"
                        "lock.close(); pause(outcome(lambda: os.mkdir('free')))")
         self.assertEqual([self.go_on() for _ in range(3)], [EIO, EIO, "ok"])
         self.assertEqual((self.b / "table").read_text(), "old")
 
     def test_so_is_the_child_of_one_that_holds_a_lock_of_a_range(self):
-        self.lose_lock("lock = open('lock', 'r+')\n"
-                       "fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack('h30x', fcntl.F_WRLCK)); orphan()\n"
+        self.lose_lock("lock = open('lock', 'r+'); orphan()\n"
+                       "fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack('h30x', fcntl.F_WRLCK))\n"
                        "pause(); pause(subprocess.getstatusoutput('rm table')[0] != 0)", fcntl.lockf)
         self.assertEqual((self.go_on(), (self.b / "table").read_text()), ("True", "old"))
+
+    def test_so_is_the_child_of_an_opener_that_has_had_another_program_lock_it(self):
+        self.lose_lock("lock = open('lock'); subprocess.run(['flock', '0'], stdin=lock); fork()\n"
+                       "f = open('table', 'wb', 0); f.write(b'bad'); pause(); pause(outcome(f.close))")
+        self.assertEqual((self.go_on(), (self.b / "table").read_text()), (EIO, "old"))
+
+    def test_a_lost_holders_edit_through_an_inherited_descriptor_reaches_only_the_history(self):
+        self.lose_lock("f = open('table', 'r+b', 0); fork(); flock(lock := open('lock'), LOCK_EX)\n"
+                       "f.write(b'bad'); pause(); outcome(f.close)")
+        self.end()
+        eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/table"))
+        self.assertEqual((self.b / "table").read_text(), "old")
 
     def test_a_process_that_has_opened_the_lock_file_itself_is_not(self):
         folder = self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan(); pause()")

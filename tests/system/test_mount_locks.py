@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import select
@@ -164,7 +165,7 @@ class BetweenWorkstations(MountTest):
         self.assertEqual(first("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
         self.assertEqual(second.answer(), "anew ok")
 
-    def test_two_versions_of_shared_memory_on_one_mount_are_not_locked_at_once(self):
+    def test_two_opens_of_shared_memory_on_one_mount_share_it_whatever_their_versions(self):
         first, older, newer = self.share_memory(), Holder(self, self.b), Holder(self, self.b)
         self.assertEqual(older("f = os.open('memory', os.O_RDWR)"), "ok")
         older.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1)")
@@ -175,10 +176,8 @@ class BetweenWorkstations(MountTest):
         self.assertEqual(first("memory.close(); os.close(f)"), "ok")
         self.assertEqual(older.answer(), "ok")
         self.assertEqual(older("memory = mmap.mmap(f, 4); memory[:] = b'last'"), "ok")
-        self.assertEqual(newer(lock), "EAGAIN")
-        newer.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1); print(os.pread(f, 4, 0).decode(), end=' ')")
-        self.assertEqual(older("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
-        self.assertEqual(newer.answer(), "last ok")
+        self.assertEqual(newer(f"{lock}; print(mmap.mmap(f, 4)[:].decode(), end=' ')"), "last ok")
+        self.assertEqual(first(f"f = os.open('memory', os.O_RDWR); {lock}"), "EAGAIN")
 
     def test_an_unlock_publishes_what_its_holder_wrote_through_a_mapping_of_another_file(self):
         (self.a / "count").write_text("0")
@@ -365,7 +364,7 @@ class BetweenWorkstations(MountTest):
         found = shell("sqlite3 rows.db 'select count(x) from t; pragma integrity_check'", self.b)
         self.assertEqual(found, "3\nok\n")
 
-    def test_a_death_still_counts_if_its_process_wrote_beside_the_holder(self):
+    def test_the_edit_of_a_process_that_dies_beside_the_holder_is_kept_with_the_holders(self):
         survivor, victim = Holder(self, self.a), Holder(self, self.a)
         (self.a / "f").write_text("old")
         self.assertEqual(survivor("f = os.open('f', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX)"), "ok")
@@ -373,8 +372,55 @@ class BetweenWorkstations(MountTest):
         self.assertEqual(survivor("os.pwrite(f, b'x', 3)"), "ok")
         victim.process.kill()
         victim.process.wait()
-        self.assertEqual(survivor("fcntl.lockf(f, fcntl.LOCK_UN)"), "EIO")
-        self.assertEqual((self.b / "f").read_text(), "old")
+        self.assertEqual(survivor("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
+        self.assertEqual((self.b / "f").read_text(), "hadx")
+
+    def test_a_holders_death_publishes_a_private_file_only_if_it_may_be_a_journal(self):
+        takes = {"flock": "fcntl.flock(lock, fcntl.LOCK_EX)", "fcntl": "fcntl.lockf(lock, fcntl.LOCK_EX)"}
+        opens = ("lock = open('table', 'r+b', 0)",
+                 "log = open('journal', 'w+b', 0); frame = open('frame', 'wb', 0)")
+        # Linux closes and releases a dead process's files in the order of their numbers, or against it.
+        for (kind, take), order in itertools.product(takes.items(), (opens, opens[::-1])):
+            with self.subTest(kind, order=order):
+                shell("rm -f journal; printf old | tee table > frame", self.b)
+                holder = Holder(self, self.a)
+                for line in (*order, take, "log.write(b'undo'); lock.write(b'ne'); frame.write(b'half')"):
+                    self.assertEqual(holder(line), "ok")
+                holder.end()
+                next_taker = Holder(self, self.b)
+                self.assertEqual(next_taker(f"lock = open('table', 'r+'); {take}"), "ok")
+                self.assertEqual(shell("cat table journal frame", self.b), "nedundoold")
+                next_taker.end()
+
+    def test_a_killed_holder_of_a_shared_lock_publishes_no_private_file(self):
+        shell("printf old | tee table > frame", self.b)
+        holder = Holder(self, self.a)
+        self.assertEqual(holder("fcntl.lockf(lock := open('table', 'r+'), fcntl.LOCK_SH); "
+                                "frame = open('frame', 'w+b', 0); frame.write(b'half')"), "ok")
+        holder.end()
+        eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/frame"))
+        self.assertEqual((self.b / "frame").read_text(), "old")
+
+    def test_a_killed_transaction_that_was_never_synced_is_rolled_back_on_another_machine(self):
+        shell("sqlite3 rows.db 'create table t(x); insert into t values (zeroblob(5e6))'", self.a)
+        victim = Holder(self, self.a)
+        self.assertEqual(victim("d = sqlite3.connect('rows.db', isolation_level=None)"), "ok")
+        # The row is too large for SQLite's cache, so the database is changed before the commit.
+        for statement in ("pragma synchronous=off", "begin", "update t set x = randomblob(5e6)"):
+            self.assertEqual(victim(f"d.execute('{statement}')"), "ok")
+        victim.end()
+        found = shell("sqlite3 rows.db 'select x = zeroblob(5e6) from t; pragma integrity_check'", self.b)
+        self.assertEqual(found, "1\nok\n")
+
+    def test_an_unlock_publishes_a_strangers_edit_and_stores_but_not_its_private_file(self):
+        shell("printf old | tee edited mapped > frame", self.b)
+        stranger = Holder(self, self.a)
+        self.assertEqual(stranger("f = open('edited', 'r+b', 0); f.write(b'N'); "
+                                  "view = mmap.mmap(os.open('mapped', os.O_RDWR), 3); view[:1] = b'M'; "
+                                  "frame = open('frame', 'w+b', 0); frame.write(b'half')"), "ok")
+        for mode, seen in ("-s", "oldoldold"), ("-x", "NldMldold"):
+            shell(f"exec 9> lock; flock {mode} 9; flock -u 9", self.a)
+            self.assertEqual(shell("cat edited mapped frame", self.b), seen)
 
     def count_under_another_files_lock(self, holders):
         for _ in range(2):

@@ -16,6 +16,7 @@ class Openers {
   void add(pid_t process, uint64_t handle) { all_.emplace(process, handle); }
   void released(uint64_t handle) {
     const auto is_its = [&](const auto& each) { return each.second == handle; };
+    if (const auto gone = std::ranges::find_if(all_, is_its); gone != all_.end()) last_released_ = gone->first;
     std::erase_if(all_, is_its);
     std::erase_if(opening_, is_its);
   }
@@ -37,10 +38,13 @@ class Openers {
     const auto keys = all_ | std::views::keys;
     return {keys.begin(), keys.end()};
   }
+  // The same, or the last of them while its release may still be publishing the file.
+  std::set<pid_t> with_closers() const { return all_.empty() ? std::set{last_released_} : processes(); }
 
  private:
   std::set<std::pair<pid_t, uint64_t>> all_;
   std::map<pid_t, uint64_t> opening_;  // By thread.
+  pid_t last_released_ = 0;
 };
 
 }  // namespace wick::mount

@@ -19,7 +19,6 @@
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
 #include "mount/fuse/revoked_folders.h"
-#include "mount/locks/confirmation.h"
 #include "mount/outputs/output_guard.h"
 #include "protocol/saving.h"
 
@@ -169,12 +168,17 @@ Result<void> before_change(Tree& tree, const auto&... arguments) {
   return guard_outputs(tree, places);
 }
 
+void fence_draft(Tree& /*tree*/, const Request& /*request*/, const auto& /*other*/) {}
+void fence_draft(Tree& tree, const Request& request, const InodeRef& inode) {
+  tree.locks.fence_draft(*inode, request.thread());
+}
+
 // As `start`, for a request that may change the places and inodes among its arguments.
 template <typename Operation, typename... Arguments>
 void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
-    if (!tree.locks.admits_change(request.thread())) return request.refuse(EIO);
+    const Finally fence([&] { (fence_draft(tree, request, rest), ...); });
     const auto attempt = [&]() -> Result<void> {
       WICK_TRY(before_change(tree, rest...));
       return operation(tree, request, rest...);
@@ -270,11 +274,8 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
   const auto write = [accepted, wanted = Write{static_cast<uint64_t>(offset), {data, size}, kind},
                       message = dispatcher(raw).tree.connection.message()](
                          Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-    if (wanted.kind != WriteKind::mapped) {
-      if (!tree.locks.admits_change(request.thread(), inode)) return request.refuse(EIO);
-    } else if (tree.locks.admits_stores(*inode)) {
+    if (wanted.kind == WriteKind::mapped && tree.locks.admits_stores(*inode))
       WICK_TRY(before_change(tree, inode));
-    }
     WICK_TRY(before_write(tree, *inode, wanted));
     WICK_TRY(write_file(tree, request, *inode, wanted));
     *accepted = true;
@@ -307,7 +308,7 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     // A failure bars the save.
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     if (access != Access::read) before_close(tree, *inode);
-    return outcome_of_save(tree.locks.flush(*inode, owner, [&] {
+    return outcome_of_save(tree.locks.flush(*inode, owner, request.thread(), [&] {
       return access == Access::read ? Result<void>() : tree.drafts.flush(*inode, request.thread());
     }));
   };
@@ -363,6 +364,10 @@ void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));
+}
+
+Result<void> confirm_locks(Tree& tree, Request& request, const InodeRef& file) {
+  return tree.locks.confirm(request, *file);
 }
 
 Result<void> lock_folder(Tree& tree, Request& request, const InodeRef& folder, LockCall call) {

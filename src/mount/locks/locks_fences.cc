@@ -1,15 +1,14 @@
-// Who shares a lock, and what is refused to them once it has been lost.
+// What is refused once a lock has been lost.
 #include <ranges>
 
 #include "client/claims/claimant.h"
 #include "mount/tree.h"
+#include "protocol/safety_times.h"
 
 namespace wick::mount {
 namespace {
 
 constexpr Duration kCheckPeriod = 100ms;
-// Linux does not use all its process ids in this time.
-constexpr Duration kAnswersKept = 1s;
 
 }  // namespace
 
@@ -18,45 +17,29 @@ Error Locks::lock_lost(const Inode& inode) {
                             " was lost while this machine could not reach the servers"};
 }
 
-// The parties that the process may be a sharer of. Only an open file's lock is inherited. Linux does not say
-// which `fcntl` locks are of that kind, but no other outlives its taker, and until then descent tells.
-std::vector<Party*> Locks::parties_open_to(pid_t process) {
-  std::vector<Party*> parties;
-  for (const File& file : files_ | std::views::values) {
-    for (Holder& holder : file->holders | std::views::values) {
-      if (!holder.takers.contains(process) &&
-          (file->kind == proto::LockRequest::FLOCK || tree_.processes.has_ended(holder.process)))
-        parties.push_back(&holder);
-    }
-  }
-  for (Party& lost : lost_) parties.push_back(&lost);
-  return parties;
+bool Locks::Holder::covers(const Processes& processes, pid_t process) const {
+  return processes.is_or_descends_from(process, [&](pid_t each) { return takers.contains(each); });
 }
 
-bool Locks::admits_change(pid_t thread, const InodeRef& written) {
-  if (thread == 0 || (files_.empty() && lost_.empty())) return true;
-  if (tree_.loop.now() >= asked_until_) {
-    asked_.clear();
-    asked_until_ = tree_.loop.now() + kAnswersKept;
-  }
-  const std::pair question(thread, written ? written->id : 0);
-  if (asked_.contains(question)) return !is_fenced_thread(thread);
-  const pid_t changer = tree_.processes.process_of(thread);
-  // A sharer may leave all the changes to its children, and not hand the file on to them.
-  tree_.processes.is_or_descends_from(changer, [&](pid_t process) {
-    const bool is_changer = process == changer;
-    if (!is_changer && (written || process == 1 || asked_.contains({process, 0}))) return true;
-    if (parties_open_to(process).empty()) return true;
-    Possessions has = possessions_of(tree_, {process});
-    // Everybody descends from processes that cannot be looked at.
-    has.unsure = has.unsure && is_changer;
-    for (Party* party : parties_open_to(process))
-      party->consider(tree_, process, has, is_changer ? written : nullptr);
-    asked_.emplace(process, 0);
-    return false;
-  });
-  asked_.insert(question);
-  return !is_fenced_thread(thread);
+// A log that meets an outage is named once that ends. By then a lock that it was written under has gone.
+void Locks::keep_from_late_naming(const Inode& inode) const {
+  if (!inode.writing || !inode.writing->may_be_named_late || !inode.writing->is_log) return;
+  const auto has_opened_it = [&](const Holder& holder) {
+    return std::ranges::any_of(inode.writing->openers.with_closers(), [&](pid_t opener) {
+      // The ancestors of an opener that has ended cannot be found out.
+      return tree_.processes.parent_of(opener) == 0 || holder.covers(tree_.processes, opener);
+    });
+  };
+  const auto is_held_by_opener = [&](const File& file) {
+    return std::ranges::any_of(file->holders | std::views::values, has_opened_it);
+  };
+  inode.writing->may_be_named_late = std::ranges::none_of(lost_, has_opened_it) &&
+                                     std::ranges::none_of(files_ | std::views::values, is_held_by_opener);
+}
+
+void Locks::fence_draft(const Inode& inode, pid_t thread) const {
+  if (!inode.writing || !inode.writing->is(DraftState::changed)) return;
+  if (const LostHolder* lost = loss_of(thread)) inode.writing->lost_lock = lock_lost(*lost->inode);
 }
 
 bool Locks::admits_stores(const Inode& inode) const {
@@ -78,7 +61,14 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
     OpenDrafts drafts;
     for (const InodeRef& each : tree_.drafts.open_files()) {
       keep_from_late_naming(*each);
-      if (!tree_.processes.for_job() && !lost.may_change(tree_.processes, each)) continue;
+      // A release may outlast its opener, whose ancestors cannot be found out then.
+      const auto is_covered = [&](pid_t opener) {
+        return lost.covers(tree_.processes, opener) ||
+               (each->writing->closing && tree_.processes.parent_of(opener) == 0);
+      };
+      if (!tree_.processes.for_job() && each->serial != lost.inode->serial &&
+          std::ranges::none_of(each->writing->openers.with_closers(), is_covered))
+        continue;
       drafts.insert(each->writing);
       if (each->writing->is_mappable) lost.mappable.insert(each->writing);
     }
@@ -105,10 +95,11 @@ void Locks::lift_fences(uint64_t handle) {
   }
 }
 
-bool Locks::is_fenced(pid_t process) const {
-  return std::ranges::any_of(lost_, [&](const Party& lost) {
-    return !lost.handles.empty() && lost.covers(tree_.processes, process);
+const Locks::LostHolder* Locks::loss_of(pid_t thread) const {
+  const auto found = std::ranges::find_if(lost_, [&](const Holder& lost) {
+    return !lost.handles.empty() && lost.covers(tree_.processes, tree_.processes.process_of(thread));
   });
+  return found == lost_.end() ? nullptr : &*found;
 }
 
 void Locks::check_all() {
@@ -123,8 +114,15 @@ bool Locks::refuses(pid_t thread) {
   return tree_.client.claimant->refusal() || is_fenced_thread(thread);
 }
 
-bool Locks::is_fenced_thread(pid_t thread) const {
-  return !lost_.empty() && is_fenced(tree_.processes.process_of(thread));
+Result<void> Locks::confirm(Request& request, const Inode& inode) {
+  const Instant deadline = tree_.loop.now() + kClaimSilence;
+  for (const FileLock::Kind kind : {proto::LockRequest::FCNTL, proto::LockRequest::FLOCK}) {
+    if (const auto found = files_.find({inode.serial, kind}); found != files_.end())
+      File(found->second)->lock.check_by(deadline);
+  }
+  if (is_fenced_thread(request.thread())) return request.refuse(ENOLCK);
+  request.answer_with(fuse_ioctl_out{});
+  return {};
 }
 
 }  // namespace wick::mount
