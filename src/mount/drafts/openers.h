@@ -16,7 +16,8 @@ class Openers {
   void add(pid_t process, uint64_t handle) { all_.emplace(process, handle); }
   void released(uint64_t handle) {
     const auto is_its = [&](const auto& each) { return each.second == handle; };
-    if (const auto gone = std::ranges::find_if(all_, is_its); gone != all_.end()) last_released_ = gone->first;
+    if (const auto gone = std::ranges::find_if(all_, is_its); gone != all_.end())
+      last_released_ = gone->first;
     std::erase_if(all_, is_its);
     std::erase_if(opening_, is_its);
   }
