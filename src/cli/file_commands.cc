@@ -60,9 +60,9 @@ Result<void> write_range(Command& command, const Client& client, const File& fil
 Result<void> print_file(Command& command, const Client& client, const File& file, uint64_t offset,
                         uint64_t size, uint64_t& copied) {
   WICK_TRY(write_range(command, client, file, offset, size, copied));
-  // Closing a copy of the descriptor has a file system say whether it takes the bytes.
+  // A mount says whether it takes a new file only once its opener has closed every copy.
   return offloaded(client.session.loop(),
-                   [] { return close_written(Descriptor(dup(STDOUT_FILENO)), "the output"); });
+                   [] { return close_written(Descriptor(STDOUT_FILENO), "the output"); });
 }
 
 Result<void> report(const Command& command, const Progress& progress, Json fields = Json::object()) {

@@ -1,6 +1,5 @@
 """Copies, backups and imports pass over the fault of one name, say which, and harm nothing that is there."""
 
-import contextlib
 import io
 import mmap
 import os
@@ -272,12 +271,10 @@ class Faults(ClusterTest):
         self.addCleanup(mount.close)
         source.error("get", "/tree/file", mount.path / "fetched")
         for words in (("cat", "/tree/file"), ("export", "/tree")):
-            output = os.open(mount.path / words[0], os.O_WRONLY | os.O_CREAT)
-            with source.start(*words, stdout=output, stderr=subprocess.DEVNULL) as run:
-                run.wait()
-            with contextlib.suppress(OSError):
-                os.close(output)
-            self.assertEqual(run.returncode, 1)
+            # Only its opener's close saves a new file, so the command's own process opens it.
+            redirected = ["bash", "-c", 'exec "$@" > "$0"', str(mount.path / words[0])]
+            with source.start(*words, wrapper=redirected, stderr=subprocess.DEVNULL) as run:
+                self.assertEqual(run.wait(), 1)
 
     def names_after_stopping_a_seal(self, number):
         cluster = self.new_cluster().up()
