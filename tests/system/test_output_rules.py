@@ -43,7 +43,7 @@ class OutputRules(OutputTest):
             self.job(script, "--output=d/list")
 
     def test_a_task_fails_if_a_signal_ends_a_process_that_had_opened_its_output(self):
-        for signal in "TERM", "INT", "HUP", "KILL", "SEGV":
+        for signal in "TERM", "INT", "HUP", "KILL", "SEGV", "PIPE":
             with self.subTest(signal):
                 self.clear(OLD)
                 self.job(f"sh -c 'exec 3> list; printf half >&3; kill -{signal} $$' || :", "--output=list",
@@ -51,6 +51,17 @@ class OutputRules(OutputTest):
                 self.assertEqual((self.b / "list").read_text(), "old")
                 self.cluster.run("restore", f"{self.name}/list")
                 self.assertEqual((self.b / "list").read_text(), "half")
+
+    def test_even_after_a_sync_or_as_its_standard_error(self):
+        for write in "exec 3> list; printf half >&3; sync list", "exec 2> list; printf half >&2":
+            self.clear(OLD)
+            self.job(f"sh -c '{write}; kill $$' || :", "--output=list", status=125)
+            self.assertEqual((self.b / "list").read_text(), "old", write)
+
+    def test_but_not_if_that_is_a_log_or_the_process_has_only_inherited_it(self):
+        killed = "sh -c 'printf + >&3; kill $$' || :"
+        self.story(OLD, "sh -c 'exec 3>> list; printf + >&3; kill $$' || :")
+        self.story(OLD, f"exec 3> list; {killed}; printf end >&3; exec 3>&-")
 
     def test_an_outdated_output_must_be_written_afresh(self):
         failed = "printf dropped > list; touch stamp; exit 1"
