@@ -317,7 +317,8 @@ void bind_wrangling(py::module_& module, ConnectionClass& connection) {
       .def_property_readonly("name", [](const Limit& self) { return str_from(self.name()); })
       .def_property_readonly("count", &Limit::count)
       .def_property_readonly("in_use", &Limit::in_use)
-      .def_property_readonly("withheld", &Limit::withheld);
+      .def_property_readonly("withheld", &Limit::withheld)
+      .def_property_readonly("per_machine", &Limit::per_machine);
   const auto tag = [](PyConnection& self, const std::string& name, const std::vector<std::string>& nodes,
                       bool undo) {
     self.call([&](Client& client) { return Jobs(client).tag(name, nodes, !undo); });
@@ -326,8 +327,9 @@ void bind_wrangling(py::module_& module, ConnectionClass& connection) {
     const proto::PoolStatus pool = self.call([](Client& client) { return Jobs(client).pool(); });
     return std::vector(pool.limits().begin(), pool.limits().end());
   };
-  const auto set_limit = [](PyConnection& self, const std::string& name, std::optional<uint32_t> count) {
-    self.call([&](Client& client) { return Jobs(client).set_limit(name, count); });
+  const auto set_limit = [](PyConnection& self, const std::string& name, std::optional<uint32_t> count,
+                            bool per_machine) {
+    self.call([&](Client& client) { return Jobs(client).set_limit(name, count, per_machine); });
   };
   const auto set_wrangler = [](PyConnection& self, const std::string& user, bool undo) {
     self.call([&](Client& client) { return Jobs(client).set_wrangler(user, !undo); });
@@ -335,7 +337,8 @@ void bind_wrangling(py::module_& module, ConnectionClass& connection) {
   connection
       .def("tag", tag, "tag"_a, "nodes"_a, "undo"_a = false, "Gives processors a tag, or takes it away.")
       .def("limits", limits)
-      .def("set_limit", set_limit, "name"_a, "count"_a, "Sets a counted limit; None lifts it.")
+      .def("set_limit", set_limit, "name"_a, "count"_a, "per_machine"_a = false,
+           "Sets a counted limit; None lifts it.")
       .def("set_wrangler", set_wrangler, "user"_a, "undo"_a = false, "Lets a user rush anyone's job.")
       .def("rush", rush, "job"_a, "preempt"_a = false, "undo"_a = false,
            "Puts a job, or the one with that id, ahead of every user's.");

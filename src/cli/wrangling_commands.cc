@@ -11,16 +11,18 @@ namespace {
 
 Result<void> print_limits(const Command& command, const proto::PoolStatus& pool,
                           const std::optional<std::string>& only) {
-  constexpr std::string_view kRow = "{:<20} {:>8} {:>8} {:>8}\n";
-  std::string text = fmt::format(kRow, "NAME", "COUNT", "IN USE", "WITHHELD");
+  constexpr std::string_view kRow = "{:<20} {:>8} {:>8} {:>8}  {}\n";
+  std::string text = fmt::format(kRow, "NAME", "COUNT", "IN USE", "WITHHELD", "PER");
   Json limits = Json::array();
   for (const proto::LimitStatus& limit : pool.limits()) {
     if (only && limit.name() != *only) continue;
-    text += fmt::format(kRow, printable(limit.name()), limit.count(), limit.in_use(), limit.withheld());
+    text += fmt::format(kRow, printable(limit.name()), limit.count(), limit.in_use(), limit.withheld(),
+                        limit.per_machine() ? "machine" : "task");
     limits.push_back({{"name", limit.name()},
                       {"count", limit.count()},
                       {"in_use", limit.in_use()},
-                      {"withheld", limit.withheld()}});
+                      {"withheld", limit.withheld()},
+                      {"per_machine", limit.per_machine()}});
   }
   if (only && limits.empty()) return fail(Code::not_found, "there is no limit " + printable(*only));
   return command.json() ? print_json({{"limits", limits}}) : write_out(text);
@@ -44,12 +46,15 @@ Result<void> limit_command(Command& command) {
   std::optional<std::string> count_text;
   command.argument("NAME", name, "what jobs ask for with --uses");
   command.argument("COUNT", count_text, "how many units there are; `none` lifts the limit");
+  bool per_machine = false;
+  command.flag("--per-machine", per_machine, "the tasks on one processor share their units");
   command.parse();
+  if (per_machine && !count_text) command.wrong_usage("--per-machine goes with a NAME and a COUNT");
   std::optional<uint32_t> count;
   if (count_text && *count_text != "none" && !read_number(*count_text, count.emplace()))
     command.wrong_usage("the count is a whole number, or `none`");
   return command.with_client([&](Client& client) -> Result<void> {
-    if (count_text) return Jobs(client).set_limit(*name, count);
+    if (count_text) return Jobs(client).set_limit(*name, count, per_machine);
     return print_limits(command, WICK_TRY(Jobs(client).pool()), name);
   });
 }

@@ -45,7 +45,8 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
                              [mount](const proto::Plan& plan) {
                                mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),
                                               plan.mounts(),
-                                              !plan.network() && plan.segments().empty() && plan.gpus() == 0);
+                                              !plan.network() && !plan.licence_servers() &&
+                                                  plan.segments().empty() && plan.gpus() == 0);
                                return mount->prepare_for(command_line_of(plan));
                              },
                              [mount] { return mount->was_written(); }};

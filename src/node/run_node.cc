@@ -111,7 +111,8 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
                                       std::move(disks)));
   } else if (config.role == Role::processor) {
     auto sandboxes = process::make_linux_sandboxes(
-        loop, *launcher, job_mounts(loop, launcher->segment_folder(), config.pool_pass));
+        loop, *launcher, job_mounts(loop, launcher->segment_folder(), config.pool_pass),
+        config.licence_servers);
     node = WICK_TRY(ProcessorNode::start(loop, std::move(sandboxes), config));
   } else {
     node = WICK_TRY(start_workstation(loop, config));

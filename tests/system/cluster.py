@@ -168,14 +168,14 @@ class Cluster:
                  "--slots", slots)
         return self
 
-    def write_settings(self, **settings: str | int | bool) -> None:
+    def write_settings(self, **settings: str | int | bool | list[str]) -> None:
         """Adds or replaces keys in wick.toml. They apply to the nodes that start afterwards."""
         file = self.dir / "wick.toml"
         kept = [line for line in file.read_text().splitlines() if line.partition(" = ")[0] not in settings]
         added = [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
         file.write_text("\n".join(kept + added) + "\n")
 
-    def configure(self, **settings: str | int | bool) -> None:
+    def configure(self, **settings: str | int | bool | list[str]) -> None:
         """Writes the settings and restarts the cluster, so that they apply."""
         self.write_settings(**settings)
         self.run("down")

@@ -52,7 +52,8 @@ class User(AccountTest):
 
     @unittest.skipUnless(os.geteuid() == 0, "it needs root")
     def test_or_rather_those_of_the_submitters_mount(self):
-        script = f"""cd /; setpriv --regid 4321 --clear-groups wick run --cwd {self.name} -- sh -ec "{WHO}" """
+        other = "setpriv --regid 4321 --clear-groups"
+        script = f"""cd /; {other} wick run --cwd {self.name} -- sh -ec "{WHO}" """
         self.assertEqual(self.said(script), self.said(WHO))
 
     def test_a_user_with_no_name_gets_one(self):

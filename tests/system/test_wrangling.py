@@ -40,7 +40,17 @@ class Wrangling(ClusterTest):
         self.assertEqual(job.wait(30).node, "p1")
         self.assertEqual(self.w.submit(["true"], tags=["gpu"], uses={"nuke": 2}).wait(30).node, "p1")
         self.assertEqual(self.cluster.json("limit")["limits"],
-                         [{"name": "nuke", "count": 2, "in_use": 0, "withheld": 0}])
+                         [{"name": "nuke", "count": 2, "in_use": 0, "withheld": 0, "per_machine": False}])
+
+    def test_a_limit_can_count_machines(self):
+        self.addCleanup(self.w.set_limit, "arnold", None)
+        self.cluster.error("limit", "--per-machine", status=2)
+        eventually(lambda: not self.cluster.run("limit", "arnold", "1", "--per-machine", status=None).stderr)
+        self.assertRegex(self.cluster.text("limit", "arnold"), r"arnold +1 +0 +0 +machine")
+        self.assertEqual(self.w.submit(["true"], uses="arnold").wait(30).status, 0)
+        for per_machine in False, True:
+            self.w.set_limit("arnold", 2, per_machine=per_machine)
+            self.assertEqual({each.name: each.per_machine for each in self.w.limits()}["arnold"], per_machine)
 
     def test_a_wrangler_preempts_for_another_users_shot(self):
         wes = {"WICK_LOGIN": self.cluster.text("user", "add", "wes")}

@@ -20,6 +20,7 @@ constexpr std::string_view kOtherKeys = R"(
 # job_memory = "7d"              # how long finished jobs are remembered
 # jobs_may_use_network = false
 # jobs_see = []                  # more folders and files that jobs see, read-only
+# licence_servers = []           # each HOST:PORT that jobs with --licence-servers may reach
 )";
 
 Fields::Rule<Duration> at_least(Duration least) {
@@ -38,6 +39,16 @@ Result<void> check_seeds(const std::vector<std::string>& seeds) {
 
 Result<void> check_jobs_see(const std::vector<std::string>& paths) {
   for (const std::string& path : paths) WICK_TRY(process::check_shown_path(process::without_end_slash(path)));
+  return {};
+}
+
+Result<void> check_licence_servers(const std::vector<std::string>& servers) {
+  constexpr size_t kMost = 32;
+  if (servers.size() > kMost) return fail(Code::invalid, fmt::format("holds more than {}", kMost));
+  for (const std::string& server : servers) {
+    if (!server.contains(':') || !parse_seed(server))
+      return fail(Code::invalid, fmt::format("holds '{}', not HOST:PORT", server));
+  }
   return {};
 }
 
@@ -74,6 +85,7 @@ void describe(Fields& fields, Settings& settings) {
   fields.optional("file_cache", settings.file_cache, check_file_cache);
   describe(fields, settings.servers);
   fields.optional("jobs_see", settings.jobs_see, check_jobs_see);
+  fields.optional("licence_servers", settings.licence_servers, check_licence_servers);
 }
 
 void describe(Fields& fields, KnownServers& known) {

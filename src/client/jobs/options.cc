@@ -106,6 +106,11 @@ constexpr JobOption kOptions[] = {
      "let it call this service, whose capability it finds in $NAME", read_call},
     {"--network", "network", process, flag, "", "let it use the network, if the site allows that",
      [](JobRequest& job, Text) { return set(job.process.network, true); }},
+    {"--licence-servers", "licence_servers", process, flag, "", "let it reach the site's licence servers",
+     [](JobRequest& job, Text) { return set(job.process.licence_servers, true); }},
+    {"--real-identity", "real_identity", process, flag, "",
+     "show it its processor's host name, host id and network address",
+     [](JobRequest& job, Text) { return set(job.process.real_identity, true); }},
 
     {"--frames", "frames", queued_job, list, "LIST", "a task for each of these, such as 1-240 or 1-99x2,150",
      read_frames},

@@ -129,7 +129,8 @@ Result<NodeConfig> read_node_config(const Folder& folder, const std::string& nam
       .file_cache_ceiling = settings.file_cache
                                 ? settings.file_cache->bytes
                                 : usual_cache_ceiling(read_memory_supply().total, count_nodes(folder)),
-      .jobs_see = settings.jobs_see};
+      .jobs_see = settings.jobs_see,
+      .licence_servers = settings.licence_servers};
   const std::string advice = is_present(folder.rekey_note()) ? "; finish `wick cluster rekey`" : "";
   if (!complete || config.key().port != file.port) {
     return fail(Code::invalid,

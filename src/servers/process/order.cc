@@ -73,6 +73,8 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.plan.set_umask(descriptor.has_umask() ? descriptor.umask() : kUsualUmask);
   if (descriptor.has_owner()) *order.plan.mutable_owner() = descriptor.owner();
   *order.plan.mutable_resource_limits() = descriptor.resource_limits();
+  order.plan.set_real_identity(descriptor.real_identity());
+  order.plan.set_licence_servers(descriptor.licence_servers());
   order.plan.set_one_stream(descriptor.one_stream());
   order.plan.set_network(order.network);
   order.plan.set_cores(descriptor.cores());

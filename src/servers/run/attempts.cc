@@ -164,7 +164,7 @@ std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::
   if (record.extra()) backlog_.extras().add_use(job->record.account(), 1);
   auto attempt =
       std::make_shared<Placement>(Placement{std::move(record), job, need, Stage::placed, loop_.now()});
-  limits_.take(job->record.uses());
+  limits_.take(attempt->processor(), job->record.uses());
   job->running.emplace(attempt->task(), attempt->epoch());
   backlog_.charge(*job, attempt->need.cores);
   attempts_.emplace(attempt->epoch(), attempt);
@@ -181,7 +181,7 @@ void Attempts::note_lasting_services(Processor& processor) {
     attempt.lasts = true;
     ++processor.lasting_services;
     processor.reserved_for_good = processor.reserved_for_good + attempt.need;
-    limits_.note_service_lasts(attempt.job->record.uses());
+    limits_.note_service_lasts(processor.id(), attempt.job->record.uses());
   }
   if (processor.lasting_services > before) dispatch_later_.start(loop_.now());
 }
@@ -197,12 +197,12 @@ void Attempts::leave(Placement& attempt) {
     Processor& processor = processor_of(attempt);
     --processor.lasting_services;
     processor.reserved_for_good = processor.reserved_for_good - attempt.need;
-    limits_.note_service_ended(job.record.uses());
+    limits_.note_service_ended(processor.id(), job.record.uses());
   }
   if (attempt.ending().cause() == Ending::LOST) {
     limits_.withhold(attempt.processor(), attempt.epoch(), job.record.uses());
   } else {
-    limits_.give_back(job.record.uses());
+    limits_.give_back(attempt.processor(), job.record.uses());
   }
   // Were its room taken during its pause, a service would go to the processor that is being emptied for
   // another.

@@ -16,17 +16,18 @@ Result<void> Limits::load() {
   WICK_TRY(journal_.scan_all(key(Table::limit), [&](std::string_view, std::string_view bytes) {
     const auto setting = parse_record<proto::LimitSetting>(bytes);
     limits_[setting.name()].count = setting.count();
+    limits_[setting.name()].per_machine = setting.per_machine();
   }));
   // An earlier leader's clock is unknown, so the time for which units are withheld starts again.
   return journal_.scan_all(key(Table::withheld), [&](std::string_view stored_at, std::string_view bytes) {
     const auto record = parse_record<stored::Withheld>(bytes);
-    take(record.uses());
+    take(first_number(stored_at), record.uses());
     enter({first_number(stored_at), last_number(stored_at)}, record.uses());
   });
 }
 
 const Limits::Limit& Limits::at(const std::string& name) const {
-  static constexpr Limit kLifted;
+  static const Limit kLifted;
   const auto found = limits_.find(name);
   return found == limits_.end() ? kLifted : found->second;
 }
@@ -36,48 +37,48 @@ Result<void> Limits::set(const proto::LimitSetting& setting) {
   if (!setting.has_count()) {
     if (!at(setting.name()).count) return fail(Code::not_found, "there is no limit " + setting.name());
     limits_[setting.name()].count.reset();
-    if (at(setting.name()).in_use == 0) limits_.erase(setting.name());
+    limits_[setting.name()].per_machine = false;
+    if (at(setting.name()).in_use() == 0) limits_.erase(setting.name());
     journal_.erase(stored_at);
     return {};
   }
   if (!limits_.contains(setting.name()) && limits_.size() >= kMaxLimits)
     return fail(Code::no_space, fmt::format("there can be {} limits; lift one first", kMaxLimits));
   limits_[setting.name()].count = setting.count();
+  limits_[setting.name()].per_machine = setting.per_machine();
   journal_.put(stored_at, setting);
   return {};
 }
 
-const proto::LimitUse* Limits::lacking(const Uses& uses) const {
-  for (const proto::LimitUse& use : uses) {
-    if (at(use.name()).free() < use.units()) return &use;
-  }
-  return nullptr;
+bool Limits::admit(const Uses& uses, uint64_t processor) const {
+  return std::ranges::all_of(
+      uses, [&](const proto::LimitUse& use) { return at(use.name()).admits(use.units(), processor); });
 }
 
-void Limits::take(const Uses& uses) {
-  for (const proto::LimitUse& use : uses) limits_[use.name()].in_use += use.units();
+void Limits::take(uint64_t processor, const Uses& uses) {
+  for (const proto::LimitUse& use : uses) limits_[use.name()].held.add(processor, use.units());
 }
 
-void Limits::give_back(const Uses& uses) {
+void Limits::give_back(uint64_t processor, const Uses& uses) {
   for (const proto::LimitUse& use : uses) {
     Limit& limit = limits_.at(use.name());
-    WICK_CHECK(limit.in_use >= use.units());
-    limit.in_use -= use.units();
-    if (!limit.count && limit.in_use == 0) limits_.erase(use.name());
+    limit.held.remove(processor, use.units());
+    if (!limit.count && limit.in_use() == 0) limits_.erase(use.name());
   }
 }
 
-void Limits::note_service_lasts(const Uses& uses) {
-  for (const proto::LimitUse& use : uses) limits_.at(use.name()).held_by_services += use.units();
+void Limits::note_service_lasts(uint64_t processor, const Uses& uses) {
+  for (const proto::LimitUse& use : uses) limits_.at(use.name()).held_by_services.add(processor, use.units());
 }
 
-void Limits::note_service_ended(const Uses& uses) {
-  for (const proto::LimitUse& use : uses) limits_.at(use.name()).held_by_services -= use.units();
+void Limits::note_service_ended(uint64_t processor, const Uses& uses) {
+  for (const proto::LimitUse& use : uses)
+    limits_.at(use.name()).held_by_services.remove(processor, use.units());
 }
 
 void Limits::enter(Holder holder, const Uses& uses) {
   withheld_[holder] = {uses, loop_.now()};
-  for (const proto::LimitUse& use : uses) limits_.at(use.name()).withheld += use.units();
+  for (const proto::LimitUse& use : uses) limits_.at(use.name()).withheld.add(holder.first, use.units());
 }
 
 void Limits::withhold(uint64_t processor, uint64_t epoch, const Uses& uses) {
@@ -95,8 +96,9 @@ bool Limits::release_if(WithheldUnits::iterator from, WithheldUnits::iterator to
     const auto each = from++;
     const auto& [holder, units] = *each;
     if (!is_over(holder.second, loop_.now() - units.since)) continue;
-    for (const proto::LimitUse& use : units.uses) limits_.at(use.name()).withheld -= use.units();
-    give_back(units.uses);
+    for (const proto::LimitUse& use : units.uses)
+      limits_.at(use.name()).withheld.remove(holder.first, use.units());
+    give_back(holder.first, units.uses);
     journal_.erase(key(Table::withheld, holder.first, holder.second));
     withheld_.erase(each);
   }

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "servers/run/journal.h"
+#include "servers/run/unit_tally.h"
 
 namespace wick::run {
 
@@ -19,11 +20,19 @@ class Limits {
  public:
   struct Limit {
     std::optional<uint32_t> count;  // None once it has been lifted.
-    uint64_t in_use = 0;            // With those that are withheld.
-    uint64_t withheld = 0;
-    uint64_t held_by_services = 0;  // Only by lasting ones, so waiting does not free these.
+    bool per_machine = false;       // The tasks on one processor share their units.
+    UnitTally held;                 // With those that are withheld.
+    UnitTally withheld;
+    UnitTally held_by_services;  // Only by lasting ones, so waiting does not free these.
 
-    uint64_t free() const { return count ? *count - std::min<uint64_t>(*count, in_use) : UINT32_MAX; }
+    uint64_t in_use() const { return held.total(per_machine); }
+    uint64_t free(uint64_t given_back = 0) const {
+      return count ? *count - std::min<uint64_t>(*count, in_use() - given_back) : UINT32_MAX;
+    }
+    // Whether a task with that many units may start there. None may while more are in use than there are.
+    bool admits(uint32_t units, uint64_t processor) const {
+      return !count || (in_use() <= *count && free(per_machine ? held.shared_on(processor) : 0) >= units);
+    }
   };
 
   Limits(Loop& loop, Journal& journal) : loop_(loop), journal_(journal) {}
@@ -33,14 +42,13 @@ class Limits {
   const std::map<std::string, Limit>& all() const { return limits_; }
   const Limit& at(const std::string& name) const;
   Result<void> set(const proto::LimitSetting& setting);
-  // The first of these that has too few units free, or null.
-  const proto::LimitUse* lacking(const Uses& uses) const;
+  bool admit(const Uses& uses, uint64_t processor) const;
 
-  void take(const Uses& uses);
-  void give_back(const Uses& uses);
+  void take(uint64_t processor, const Uses& uses);
+  void give_back(uint64_t processor, const Uses& uses);
   // For a lasting service, after `take` and before `give_back` or `withhold`.
-  void note_service_lasts(const Uses& uses);
-  void note_service_ended(const Uses& uses);
+  void note_service_lasts(uint64_t processor, const Uses& uses);
+  void note_service_ended(uint64_t processor, const Uses& uses);
 
   // In place of `give_back`, for an attempt that was lost.
   void withhold(uint64_t processor, uint64_t epoch, const Uses& uses);

@@ -58,10 +58,14 @@ class Chooser {
 
   // No task is stopped for units that the job has no place to use, nor for a place that it has no units for.
   std::vector<uint64_t> choose(Pool& pool, const Limits& limits) {
-    for (const proto::LimitUse& use : rushed_.record.uses()) limit_to_attainable(use, limits.at(use.name()));
-    wanted_ = make_room(pool, false);
-    for (const proto::LimitUse& use : rushed_.record.uses()) free_units(use, limits.at(use.name()));
-    make_room(pool, true);
+    std::vector<proto::LimitUse> per_task;
+    std::ranges::copy_if(rushed_.record.uses(), std::back_inserter(per_task),
+                         [&](const proto::LimitUse& use) { return !limits.at(use.name()).per_machine; });
+    for (const proto::LimitUse& use : per_task) limit_to_attainable(use, limits.at(use.name()));
+    choose_processors(pool, limits);
+    wanted_ = make_room(false);
+    for (const proto::LimitUse& use : per_task) free_units(use, limits.at(use.name()));
+    make_room(true);
     return {victims_.begin(), victims_.end()};
   }
 
@@ -70,46 +74,61 @@ class Chooser {
     return is_leaving(attempt) || victims_.contains(attempt.epoch());
   }
 
-  // The units that would be free if these attempts were gone.
-  uint64_t free_without(const std::string& name, const Limits::Limit& limit,
-                        const std::function<bool(const Placement&)>& gone) const {
-    Limits::Limit after = limit;
+  // The units that these attempts hold.
+  uint64_t units_of(const std::string& name, const std::function<bool(const Placement&)>& counts) const {
+    uint64_t units = 0;
     for (const auto& attempt : running_ | std::views::values)
-      after.in_use -= gone(*attempt) ? units_held(*attempt, name) : 0;
-    return after.free();
+      units += counts(*attempt) ? units_held(*attempt, name) : 0;
+    return units;
   }
 
   void limit_to_attainable(const proto::LimitUse& use, const Limits::Limit& limit) {
     const auto could_go = [](const Placement& each) { return is_leaving(each) || may_be_preempted(each); };
-    wanted_ = std::min(wanted_, free_without(use.name(), limit, could_go) / use.units());
+    wanted_ = std::min(wanted_, limit.free(units_of(use.name(), could_go)) / use.units());
   }
 
-  void free_units(const proto::LimitUse& use, Limits::Limit limit) {
-    for (const auto& attempt : running_ | std::views::values)
-      limit.in_use -= is_going(*attempt) ? units_held(*attempt, use.name()) : 0;
+  void free_units(const proto::LimitUse& use, const Limits::Limit& limit) {
+    uint64_t going = units_of(use.name(), [&](const Placement& each) { return is_going(each); });
     for (const auto& [epoch, attempt] : running_ | std::views::reverse) {
-      if (limit.free() >= wanted_ * use.units()) return;
+      if (limit.free(going) >= wanted_ * use.units()) return;
       if (is_going(*attempt) || !may_be_preempted(*attempt) || units_held(*attempt, use.name()) == 0)
         continue;
       victims_.insert(epoch);
-      limit.in_use -= units_held(*attempt, use.name());
+      going += units_held(*attempt, use.name());
+    }
+  }
+
+  // Nothing is stopped for the sake of units that are shared by machine. So it can use the processors that
+  // hold those, and as many others as the free ones cover.
+  void choose_processors(Pool& pool, const Limits& limits) {
+    std::map<std::string, uint64_t> taken;
+    for (const auto& [id, each] : pool.all()) {
+      if (!held_.admit(rushed_.record, each) || each.state() != proto::ProcessorStatus::UP ||
+          !each.can_run(rushed_.record) || (rushed_.record.service() && each.services >= kMaxServices))
+        continue;
+      std::map<std::string, uint64_t> with_it = taken;
+      const auto is_covered = [&](const proto::LimitUse& use) {
+        const Limits::Limit& limit = limits.at(use.name());
+        if (!limit.per_machine) return true;
+        with_it[use.name()] += use.units() - std::min(use.units(), limit.held.shared_on(id));
+        return limit.admits(use.units(), id) && with_it[use.name()] <= limit.free();
+      };
+      if (!std::ranges::all_of(rushed_.record.uses(), is_covered)) continue;
+      taken = std::move(with_it);
+      processors_.push_back(&each);
     }
   }
 
   // Returns for how many of the wanted tasks there can be room. Only with `commit` does it choose the
   // victims.
-  uint64_t make_room(Pool& pool, bool commit) {
+  uint64_t make_room(bool commit) {
     const Need need = need_of(rushed_);
     std::map<uint64_t, Room> rooms;
-    for (const auto& [id, each] : pool.all()) {
-      if (!held_.admit(rushed_.record, each) || each.state() != proto::ProcessorStatus::UP ||
-          !each.can_run(rushed_.record))
-        continue;
-      if (need.kind == Need::Kind::service && each.services >= kMaxServices) continue;
-      rooms[id] = {int64_t{each.boot().slots()} - each.slots_in_use(),
-                   int64_t{each.boot().cores()} - each.reserved.cores,
-                   __int128_t{each.boot().memory()} - each.reserved.memory,
-                   int64_t{each.boot().gpus()} - each.reserved.gpus};
+    for (const Processor* each : processors_) {
+      rooms[each->id()] = {int64_t{each->boot().slots()} - each->slots_in_use(),
+                           int64_t{each->boot().cores()} - each->reserved.cores,
+                           __int128_t{each->boot().memory()} - each->reserved.memory,
+                           int64_t{each->boot().gpus()} - each->reserved.gpus};
     }
     for (const auto& attempt : running_ | std::views::values) {
       if (is_going(*attempt) && rooms.contains(attempt->processor()))
@@ -151,6 +170,7 @@ class Chooser {
   const Attempts::Placements& running_;
   Holds held_;
   uint64_t wanted_;
+  std::vector<const Processor*> processors_;
   std::set<uint64_t> victims_;
 };
 
@@ -164,7 +184,7 @@ std::vector<uint64_t> choose_victims(const Job& rushed, const Attempts::Placemen
 }
 
 void KeptBack::add(const Job& waiting, Pool& pool, const Limits& counted) {
-  const proto::LimitUse* lacking = counted.lacking(waiting.record.uses());
+  const proto::LimitUse* lacking = lacking_limit(waiting, pool, counted);
   if (lacking == nullptr && waiting.held_processor != 0)
     processors.add(waiting.record, pool.at(waiting.held_processor));
   if (lacking != nullptr && could_ever_start(waiting, pool, counted)) limits.insert(lacking->name());

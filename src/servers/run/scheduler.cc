@@ -1,6 +1,7 @@
 #include "servers/run/scheduler.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace wick::run {
 namespace {
@@ -13,10 +14,45 @@ constexpr uint32_t kDoubtfulAfter = 3;
 bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits) {
   const auto attainable = [&](const proto::LimitUse& use) {
     const Limits::Limit& limit = limits.at(use.name());
-    return !limit.count || *limit.count >= limit.held_by_services + use.units();
+    return !limit.count || *limit.count >= limit.held_by_services.total(limit.per_machine) + use.units();
   };
   return std::ranges::all_of(job.record.uses(), attainable) &&
          pool.any_up([&](const Processor& each) { return each.can_run_when_empty(job.record); });
+}
+
+const proto::LimitUse* lacking_limit(const Job& job, Pool& pool, const Limits& limits) {
+  const Uses& uses = job.record.uses();
+  for (const proto::LimitUse& use : uses) {
+    const Limits::Limit& limit = limits.at(use.name());
+    const auto can_share = [&](uint64_t id) {
+      const Processor& holder = pool.at(id);
+      return holder.state() == proto::ProcessorStatus::UP && holder.can_run_when_empty(job.record) &&
+             limits.admit(uses, id);
+    };
+    if (limit.free() < use.units() &&
+        (!limit.per_machine || std::ranges::none_of(limit.held.by_processor() | std::views::keys, can_share)))
+      return &use;
+  }
+  return nullptr;
+}
+
+bool Scheduler::may_run(const Job& job, const Processor& processor) const {
+  return processor.can_run(job.record) && limits_.admit(job.record.uses(), processor.id());
+}
+
+// Tasks that can share their units fill one processor before they take more for another. Otherwise a few of
+// them would hold every unit, on whichever processors happened to be idle.
+Processor* Scheduler::idlest_sharing(const Job& job, const Pool::Filter& fits) {
+  Processor* best = nullptr;
+  for (const proto::LimitUse& use : job.record.uses()) {
+    const Limits::Limit& limit = limits_.at(use.name());
+    if (!limit.per_machine) continue;
+    for (const uint64_t id : limit.held.by_processor() | std::views::keys) {
+      Processor& holder = pool_.at(id);
+      if (fits(holder) && (best == nullptr || holder.slots_in_use() < best->slots_in_use())) best = &holder;
+    }
+  }
+  return best;
 }
 
 // A warm cache only breaks ties, because sharing a processor while another idles costs more than a cold
@@ -24,8 +60,9 @@ bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits) {
 Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   const auto fits = [&](const Processor& processor) {
     if (!processor.cleared_for.empty() && job.record.rushed_at() == 0) return false;
-    return processor.has_room(need_of(job)) && processor.can_run(job.record) && suits(processor);
+    return processor.has_room(need_of(job)) && may_run(job, processor) && suits(processor);
   };
+  if (Processor* sharing = idlest_sharing(job, fits)) return sharing;
   Processor* idlest = pool_.idlest(fits);
   if (idlest == nullptr) return nullptr;
   for (const uint64_t id : warmth_.processors_for(job.record.similarity())) {
@@ -62,7 +99,7 @@ Processor* Scheduler::place_service(const Job& job) {
   };
   Processor* best = nullptr;
   for (auto& [id, each] : pool_.all()) {
-    if (!each.has_room(need_of(job)) || !each.can_run(job.record)) continue;
+    if (!each.has_room(need_of(job)) || !may_run(job, each)) continue;
     if (best == nullptr || load(each) < load(*best)) best = &each;
   }
   return best;
@@ -76,7 +113,7 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, Holds held) {
   };
   // A task that has not even started has nothing to gain from a doubtful processor, however long it waits.
   const auto sound = [&](const Processor& each) {
-    return untried(each) && each.failures_in_a_row < kDoubtfulAfter && each.can_run(job.record);
+    return untried(each) && each.failures_in_a_row < kDoubtfulAfter && may_run(job, each);
   };
   if (job.failed_on.at(task).back().cause == proto::Ending::NOT_STARTED && !job.record.preempts() &&
       pool_.any_up(sound)) {
@@ -91,7 +128,7 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, Holds held) {
     if (found != nullptr) return found;
     const bool worth_waiting = pool_.any_up([&](const Processor& each) {
       const bool patient = job.retry_waiting_since > loop_.now() - patience;
-      return each.can_run(job.record) && suits(each) && (patient || runs_job(each));
+      return may_run(job, each) && suits(each) && (patient || runs_job(each));
     });
     // A pre-empting job takes any processor. Room is made for it anywhere, and would be made again and again
     // if it declined.
@@ -135,7 +172,8 @@ std::optional<Scheduler::Choice> Scheduler::choose_extra(Job& job) {
 // Chooses the processor that is left to empty for the job. Returns 0 if none would then have room.
 uint64_t Scheduler::hold_for(Job& job) {
   const auto able = [&](const Processor& processor) {
-    return processor.state() == proto::ProcessorStatus::UP && processor.can_run_when_empty(job.record);
+    return processor.state() == proto::ProcessorStatus::UP && processor.can_run_when_empty(job.record) &&
+           limits_.admit(job.record.uses(), processor.id());
   };
   if (job.held_processor != 0 && able(pool_.at(job.held_processor))) return job.held_processor;
   const auto load = [&](const Processor& each) {
@@ -152,11 +190,12 @@ uint64_t Scheduler::hold_for(Job& job) {
 }
 
 // Tasks that take one unit would keep one that takes four waiting for ever, so the units that a job ahead is
-// waiting for are left to add up.
+// waiting for are left to add up. Those that a processor's tasks share come free only if no more start there.
 bool Scheduler::lacks_units(const Job& job, std::set<std::string_view>& awaited) const {
   const Uses& uses = job.record.uses();
-  if (const proto::LimitUse* lacking = limits_.lacking(uses)) {
-    if (limits_.at(lacking->name()).free() > 0 && could_ever_start(job, pool_, limits_))
+  if (const proto::LimitUse* lacking = lacking_limit(job, pool_, limits_)) {
+    const Limits::Limit& limit = limits_.at(lacking->name());
+    if ((limit.free() > 0 || limit.per_machine) && could_ever_start(job, pool_, limits_))
       awaited.insert(lacking->name());
     return true;
   }

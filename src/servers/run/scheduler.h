@@ -13,6 +13,8 @@ namespace wick::run {
 
 // Whether it could start on the pool as it is, if nothing but the lasting services ran.
 bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits);
+// The first of its limits that lets it start on no processor, busy or not; or null.
+const proto::LimitUse* lacking_limit(const Job& job, Pool& pool, const Limits& limits);
 
 class Scheduler {
  public:
@@ -36,6 +38,8 @@ class Scheduler {
  private:
   std::optional<Choice> choose(Job& job, Holds held);
   std::optional<Choice> choose_extra(Job& job);
+  bool may_run(const Job& job, const Processor& processor) const;
+  Processor* idlest_sharing(const Job& job, const Pool::Filter& fits);
   Processor* place(const Job& job, const Pool::Filter& suits);
   Processor* place_service(const Job& job);
   Processor* place_again(Job& job, uint32_t task, Holds held);

@@ -33,19 +33,22 @@ std::string why_unplaced(Farm& farm, const Job& job) {
   if (!farm.pool.any_up([&](const Processor& each) { return each.can_run(record); }))
     return fmt::format("no processor that is taking work has enough {}cores and memory{}",
                        record.gpus() == 0 ? "" : "GPUs, ", record.tags().empty() ? "" : " and " + tags);
-  if (const proto::LimitUse* use = farm.limits.lacking(record.uses())) {
+  if (const proto::LimitUse* use = lacking_limit(job, farm.pool, farm.limits)) {
     const Limits::Limit& limit = farm.limits.at(use->name());
+    const uint64_t withheld = limit.withheld.total(limit.per_machine);
     return fmt::format(
-        "waiting for {} of the limit {}: {} of {} are in use{}", use->units(), use->name(), limit.in_use,
+        "waiting for {} of the limit {}: {} of {} are in use{}", use->units(), use->name(), limit.in_use(),
         limit.count.value_or(0),
-        limit.withheld == 0
-            ? ""
-            : fmt::format(", {} by tasks that were lost and may still be running", limit.withheld));
+        withheld == 0 ? "" : fmt::format(", {} by tasks that were lost and may still be running", withheld));
   }
   const auto any_with_room = [&](Need need) {
-    return farm.pool.any_up(
-        [&](const Processor& each) { return each.can_run(record) && each.has_room(need); });
+    return farm.pool.any_up([&](const Processor& each) {
+      return each.can_run(record) && each.has_room(need) && farm.limits.admit(record.uses(), each.id());
+    });
   };
+  const auto is_barred = [&](const Processor& each) { return !farm.limits.admit(record.uses(), each.id()); };
+  if (!any_with_room(need_of(job)) && farm.pool.any_up(is_barred))
+    return "waiting for room on a processor that holds units of its limits";
   const auto has_gpus = [&](const Processor& each) {
     return each.can_run(record) && each.has_free_gpus(record);
   };
@@ -334,8 +337,9 @@ proto::PoolStatus pool_status(Farm& farm) {
     proto::LimitStatus& status = *pool.add_limits();
     status.set_name(name);
     status.set_count(*limit.count);
-    status.set_in_use(limit.in_use);
-    status.set_withheld(limit.withheld);
+    status.set_in_use(limit.in_use());
+    status.set_withheld(limit.withheld.total(limit.per_machine));
+    status.set_per_machine(limit.per_machine);
   }
   for (const std::string& show : farm.backlog.weighted_shows())
     *pool.add_shares() = farm.backlog.status_of(show);

@@ -2,15 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <net/if.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
@@ -28,7 +25,10 @@
 #include "servers/process/sandbox/gpu_mounts.h"
 #include "servers/process/sandbox/host_identity.h"
 #include "servers/process/sandbox/input_tracer.h"
+#include "servers/process/sandbox/interfaces.h"
 #include "servers/process/sandbox/leftovers.h"
+#include "servers/process/sandbox/licence_relay.h"
+#include "servers/process/sandbox/licensing.h"
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
@@ -61,11 +61,7 @@ uint64_t inode_of(const Descriptor& file) {
 // Enters a new network namespace, and returns a handle on it.
 Result<Descriptor> make_network_here() {
   WICK_TRY(must(unshare(CLONE_NEWNET), "make a network namespace"));
-  const Descriptor any(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ifreq loopback{};
-  std::string_view("lo").copy(loopback.ifr_name, IFNAMSIZ);
-  loopback.ifr_flags = IFF_UP;
-  WICK_TRY(must(ioctl(any.get(), SIOCSIFFLAGS, &loopback), "bring up the job's loopback"));
+  WICK_TRY(bring_up("lo"));
   return must_open(AT_FDCWD, "/proc/self/ns/net", O_RDONLY);
 }
 
@@ -291,6 +287,11 @@ class Keeper {
     }
     WICK_TRY(list_accounts(covers_, plan));
     WICK_TRY(show_reservation(covers_, plan));
+    WICK_TRY(prepare_for_licences(covers_, plan));
+    for (int index = 0; index < plan.relayed_size(); ++index) {
+      const Descriptor listener = WICK_TRY(listen_as(plan.relayed(index)));
+      WICK_TRY(send_note(socket_, {Note::Kind::listening, index}, {listener.get()}));
+    }
     WICK_TRY(finish_own_root(plan));
     if (!cgroup.empty()) {
       WICK_TRY(must(dprintf(cgroup.front().get(), "%d", command_), "put the job in its cgroup"));

@@ -8,9 +8,12 @@
 
 #include <cstring>
 
+#include "platform/linux/offloaded.h"
 #include "platform/linux/read_file.h"
 #include "protocol/process_objects.h"
 #include "servers/process/endings.h"
+#include "servers/process/sandbox/licence_relay.h"
+#include "servers/process/sandbox/licensing.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/resource_limits.h"
 #include "servers/process/sandbox/system.h"
@@ -144,6 +147,7 @@ class LinuxSandbox final : public Sandbox {
     const Finally let_go([this] { pipes_.clear(); });
     Ending ending = wait_for_exit(plan);
     add_to_reason(ending, report_lower_limits(plan));
+    add_to_reason(ending, missing_servers_);
     succeeded_ = ending.cause() == Ending::EXITED && ending.status() == 0 && !terminated_;
     input_read_at_exit_ = input_read();
     descriptors_[kInputExit] = {};  // A write that is waiting for room now fails.
@@ -294,8 +298,19 @@ class LinuxSandbox final : public Sandbox {
     return {};
   }
 
+  Result<void> plan_for_licences(proto::Plan& plan) {
+    descriptors_[kNetwork] = {};  // It will not be empty.
+    if (plan.real_identity()) loop_.offload([&] { describe_machine(plan); });
+    if (!plan.licence_servers() || plan.network()) return {};
+    missing_servers_ =
+        WICK_TRY(offloaded(loop_, [&] { return find_licence_servers(context_.licence_servers, plan); }));
+    relayed_ = {plan.relayed().begin(), plan.relayed().end()};
+    return {};
+  }
+
   Result<void> set_up(proto::Plan plan, const Client& client) {
     WICK_TRY(mount_current_sandbox(plan, client));
+    if (plan.real_identity() || plan.licence_servers()) WICK_TRY(plan_for_licences(plan));
     if (plan.gpus() != 0) WICK_TRY(take_gpus(plan));
     if (killed_) return {};
     if (plan.cores() != 0) cores_ = context_.cores.take(plan.cores());
@@ -315,9 +330,10 @@ class LinuxSandbox final : public Sandbox {
   Ending wait_for_exit(const proto::Plan& plan) {
     std::optional<Ending> cut_short;
     bool executing = false;
+    LicenceRelay relay(loop_);
     for (;;) {
       loop_.wait_readable(socket_.get());
-      const std::optional<Received> received = receive_note(socket_.get());
+      std::optional<Received> received = receive_note(socket_.get());
       const bool over = !received || received->note.kind == Note::Kind::exited;
       if (over && cgroup_.entrance && context_.cgroups->went_over_memory(cgroup_)) {
         kill();
@@ -339,6 +355,11 @@ class LinuxSandbox final : public Sandbox {
       }
       if (note.kind == Note::Kind::command_exited || note.kind == Note::Kind::leftovers_overdue) {
         command_exited_ = note.kind == Note::Kind::command_exited;
+        continue;
+      }
+      if (note.kind == Note::Kind::listening) {
+        for (Descriptor& listener : received->descriptors)
+          relay.serve(std::move(listener), relayed_.at(note.value));
         continue;
       }
       if (note.kind == Note::Kind::executing) {
@@ -391,6 +412,8 @@ class LinuxSandbox final : public Sandbox {
   std::array<Descriptor, kReadyDescriptors> descriptors_;
   std::vector<uint32_t> cores_;
   GpuTable::Numbers gpus_;
+  std::vector<proto::Plan::Server> relayed_;
+  std::string missing_servers_;  // A remark for the report.
   Cgroups::Job cgroup_;
   JobMount mount_;
   Result<void> prepared_;

@@ -16,6 +16,7 @@ struct SandboxContext {
   SpareSandboxes spares;
   Cgroups* cgroups;
   GpuTable& gpus;
+  std::vector<std::string> licence_servers;
 };
 
 // Never blocks.

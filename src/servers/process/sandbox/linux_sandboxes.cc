@@ -61,12 +61,18 @@ class SegmentFile final : public SegmentMemory {
 
 class LinuxSandboxes final : public Sandboxes {
  public:
-  LinuxSandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts)
+  LinuxSandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts,
+                 std::vector<std::string> licence_servers)
       : launcher_(launcher),
         line_(loop, launcher),
-        context_{loop,           std::move(mounts),           CoreTable(loop),
-                 line_,          SpareSandboxes(loop, line_), launcher.cgroups(),
-                 launcher.gpus()} {}
+        context_{loop,
+                 std::move(mounts),
+                 CoreTable(loop),
+                 line_,
+                 SpareSandboxes(loop, line_),
+                 launcher.cgroups(),
+                 launcher.gpus(),
+                 std::move(licence_servers)} {}
 
   Result<std::unique_ptr<Sandbox>> make_sandbox(bool network) override {
     return make_linux_sandbox(context_, network);
@@ -102,9 +108,10 @@ class LinuxSandboxes final : public Sandboxes {
 
 }  // namespace
 
-std::unique_ptr<Sandboxes> make_linux_sandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts) {
+std::unique_ptr<Sandboxes> make_linux_sandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts,
+                                                std::vector<std::string> licence_servers) {
   std::signal(SIGPIPE, SIG_IGN);  // A job may close its input at any time.
-  return std::make_unique<LinuxSandboxes>(loop, launcher, std::move(mounts));
+  return std::make_unique<LinuxSandboxes>(loop, launcher, std::move(mounts), std::move(licence_servers));
 }
 
 }  // namespace wick::process

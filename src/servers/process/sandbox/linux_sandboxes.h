@@ -35,6 +35,7 @@ struct FuseConnection {
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;
 
 // The launcher must outlive the result.
-std::unique_ptr<Sandboxes> make_linux_sandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts);
+std::unique_ptr<Sandboxes> make_linux_sandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts,
+                                                std::vector<std::string> licence_servers);
 
 }  // namespace wick::process

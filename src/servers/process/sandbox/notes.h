@@ -37,6 +37,7 @@ struct Note {
     no_directory,     // `value`: the error from entering the working directory.
     other_directory,  // The plan's `origin` is no longer at its path.
     executing,        // Sent before the `exec`, so without it the command has certainly not run.
+    listening,        // With a socket. `value`: which of the plan's relayed servers it stands for.
     over_memory,
     out_of_time,
     command_exited,     // Only if it has left other processes behind.
