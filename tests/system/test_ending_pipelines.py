@@ -123,6 +123,24 @@ class EndingPipelines(MountTest):
         run.wait()
         self.assertEqual((self.a / "out").read_text(), "only")
 
+    def test_so_is_a_file_whose_source_it_goes_on_to_remove(self):
+        for last in "rm in", "mv in used", "rm lock", "echo $$ > pid; rm pid":
+            for name, old in (("in", "only"), ("out", "old"), ("lock", "")):
+                (self.a / name).write_text(old)
+            run = self.start("(echo; sleep 600) | (trap '' TERM; read; text=$(cat in); "
+                             f"{{ echo; cat; printf $text >&4; }} 4> out; {last})")
+            run.terminate()
+            run.wait()
+            self.assertEqual((self.a / "out").read_text(), "only", last)
+
+    def test_even_if_the_job_has_made_that_source(self):
+        (self.a / "out").write_text("old")
+        run = self.start("printf only > in; (echo; sleep 600) | (trap '' TERM; read; text=$(cat in); "
+                         "{ echo; cat; printf $text >&4; } 4> out; rm in)")
+        run.terminate()
+        run.wait()
+        self.assertEqual({each.name: each.read_text() for each in self.a.iterdir()}, {"out": "only"})
+
     def test_but_not_a_declared_one_that_another_stage_clears_up_beside(self):
         for name in "out", "scratch":
             (self.a / name).write_text("old")
