@@ -42,6 +42,41 @@ print(flush=True)
 signal.pause()
 """
 
+# Python loses a signal that comes just before a sleep, so it speaks only once its main thread sleeps.
+THREADS = """
+import os, signal, sys, threading, time
+def speak():
+    while "nanosleep" not in open("/proc/self/wchan").read():
+        time.sleep(0.01)
+    print(flush=True)
+    if sys.argv[1] == "other":
+        signal.sigwait([signal.SIGTERM])
+        os._exit(7)
+signal.signal(signal.SIGTERM, lambda *_: os._exit(7))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM] if sys.argv[1] == "other" else [])
+for work in [lambda: time.sleep(600)] * 50 + [speak]:
+    threading.Thread(target=work).start()
+time.sleep(600)
+"""
+
+# Its memory makes each fork slow. A child that outlives it says so.
+FORKS = """
+import mmap, os, time
+memory = mmap.mmap(-1, 256 << 20, mmap.MAP_PRIVATE)
+memory.madvise(mmap.MADV_NOHUGEPAGE)
+memory[::4096] = bytes(len(memory) // 4096)
+parent = os.getpid()
+for count in range(200):
+    if count == 3:
+        print(flush=True)
+    if os.fork() == 0:
+        while os.getppid() == parent:
+            time.sleep(0.5)
+        os.write(1, b"missed")
+        os._exit(0)
+time.sleep(600)
+"""
+
 
 class EndingPipelines(MountTest):
     shape = {"processors": 1, "workstations": 2}
@@ -64,15 +99,19 @@ class EndingPipelines(MountTest):
             self.assertNotEqual(run.wait(), 0)
 
     def test_the_request_goes_to_the_main_thread_unless_that_blocks_it(self):
-        start = ("import signal, threading, time; Thread = threading.Thread; "
-                 "[Thread(target=time.sleep, args=[600], daemon=True).start() for _ in range(%d)]; ")
-        in_main = "signal.signal(15, lambda *_: exit(7)); print(flush=True); time.sleep(600)"
-        in_another = ("signal.pthread_sigmask(signal.SIG_BLOCK, [15]); "
-                      "Thread(target=lambda: signal.sigwait([15])).start(); print(flush=True); exit(7)")
-        for program in [start % 50 + in_main] * 10 + [start % 0 + in_another]:
-            run = self.start(f"exec python3 -c '{program}'")
+        (self.a / "threads.py").write_text(THREADS)
+        for taker in ["main"] * 10 + ["other"]:
+            run = self.start(f"exec python3 threads.py {taker}")
             run.terminate()
-            self.assertEqual(run.wait(), 7)
+            self.assertEqual(run.wait(), 7, taker)
+
+    def test_it_reaches_a_child_that_is_being_forked(self):
+        (self.a / "forks.py").write_text(FORKS)
+        for _ in range(10):
+            run = self.start("exec python3 forks.py")
+            run.terminate()
+            # One that was missed would live until the end of the grace period.
+            self.assertEqual((run.wait(50), run.stdout.read()), (-signal.SIGTERM, b""))
 
     def test_a_paused_process_acts_on_the_request_only_once_it_is_resumed(self):
         process = self.cluster.text("spawn", "--on", "p0", "--cwd", self.name, "--", "bash", "-c",
