@@ -18,7 +18,7 @@ Showing another owner in the mount alone would make `git` refuse the checkout as
 Root's job is then user 0 of its namespace, which would get every capability there at `exec`. `SECBIT_NOROOT` prevents that. But `tar` and `cp -a`, as user 0, count a refused `chown` as a failure, and no other
 user exists to give a file to. So the preloaded library turns that one error into success. A seccomp filter would cover static programs too, but would also hide a missing file.
 
-**The home.** A variable that names a folder is kept if the job can see that folder. A private home stays `/tmp`, which scripts already rely on, and the job now owns it. `/etc/passwd` has the same home, since Java looks only there.
+**The home.** A variable that names a folder is kept if the job can see that folder. A local symlink on the way is shown as a mount, and not resolved, since `PATH` and programs' settings spell the home that way too. A private home stays `/tmp`, which scripts already rely on, and the job now owns it. `/etc/passwd` has the same home, since Java looks only there.
 
 **The size of the machine.**
 

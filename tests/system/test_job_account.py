@@ -67,6 +67,11 @@ class User(AccountTest):
         ask = "git diff-index --name-only HEAD"
         self.assertEqual(self.said(f"wick run -- {ask}; wick run -- git update-index --refresh; {ask}"), [])
 
+    def test_it_has_the_time_zone_of_the_submitters_machine(self):
+        steps = """mount -t tmpfs none /etc; ln -s ../usr/share/zoneinfo/Asia/Tokyo /etc/localtime; unset TZ
+            wick run -- /usr/bin/printenv TZ; TZ=UTC-3 wick run -- /usr/bin/date -d @0 +%H"""
+        self.assertEqual(self.said('cd /; unshare -rm sh -ec "$steps"', steps=steps), ["Asia/Tokyo", "03"])
+
     def test_user_0_has_no_rights(self):
         script = """id -u; grep -E '^Cap(Inh|Prm|Eff|Amb)' /proc/self/status | cut -f2 | sort -u
             echo secret > /tmp/closed; chmod 0 /tmp/closed
@@ -97,7 +102,7 @@ class Home(AccountTest):
     def test_even_behind_a_local_symlink(self):
         link = self.cluster.scratch / "ann"
         link.symlink_to(self.home)
-        self.assertEqual(self.said(self.WHERE % "", HOME=str(link)), [str(self.home)] * 2 + ["mine"])
+        self.assertEqual(self.said(self.WHERE % "", HOME=str(link)), [str(link)] * 2 + ["mine"])
 
     def test_so_are_the_other_folders_that_variables_name(self):
         said = self.said("wick run -- sh -c 'echo $XDG_CONFIG_HOME,$TMPDIR,$XDG_CACHE_HOME,$TMP'",

@@ -26,10 +26,10 @@ std::optional<std::string> name_of(const fs::path& local, std::span<const Mounte
   return std::nullopt;
 }
 
-// Finds a local symlink by which the shell entered a mount. The job needs it too, since arguments made from
-// $PWD lead through it.
+// Finds a local symlink by which a path enters a mount. The job needs it too, since the paths that are made
+// from $PWD or $HOME lead through it.
 std::optional<MountedFolder> way_into_mount(const fs::path& spelled, std::span<const MountedFolder> mounts) {
-  if (mounts.size() >= kMaxMounts || name_of(spelled, mounts)) return std::nullopt;
+  if (mounts.empty() || mounts.size() >= kMaxMounts || name_of(spelled, mounts)) return std::nullopt;
   fs::path way;
   for (const fs::path& name : spelled) {
     std::error_code error;
@@ -86,10 +86,12 @@ Result<void> JobRequest::resolve(const Client& client) {
   // A `cwd` that starts with a capability replaces the root.
   const Target start = WICK_TRY(Target::parse(process.root.value_or(client.login.root), process.cwd));
   process.mounts = submitter.mounts_of(start.start);
-  if (name_of(submitter.directory, process.mounts)) {
-    const std::optional<MountedFolder> way =
-        way_into_mount(submitter.variable("PWD").value_or(""), process.mounts);
-    if (way) process.mounts.push_back(*way);
+  std::vector<std::string> folders =
+      clean_environment ? std::vector<std::string>() : submitter.named_folders();
+  if (name_of(submitter.directory, process.mounts)) folders.push_back(submitter.variable("PWD").value_or(""));
+  for (const std::string& folder : folders) {
+    if (const std::optional<MountedFolder> way = way_into_mount(folder, process.mounts))
+      process.mounts.push_back(*way);
   }
   for (std::string& output : process.outputs) output = name_of(output, process.mounts).value_or(output);
 

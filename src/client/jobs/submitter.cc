@@ -54,17 +54,18 @@ std::string without_job_server(std::string_view flags) {
   return fmt::format("{}{}", fmt::join(kept, " "), flags.substr(options.size()));
 }
 
-// How a job finds a folder of this machine. It does not have the local symlinks that lead into a mount.
-std::optional<std::string> shown_folder(const std::string& folder, std::span<const MountedFolder> shown) {
-  const auto is_shown = [&](const std::filesystem::path& path) {
-    return std::ranges::any_of(shown,
-                               [&](const MountedFolder& each) { return is_within(path, each.folder); });
-  };
-  if (shown.empty() || !folder.starts_with('/')) return std::nullopt;
-  if (is_shown(std::filesystem::path(folder).lexically_normal())) return folder;
-  std::error_code missing;
-  const std::filesystem::path real = std::filesystem::canonical(folder, missing);
-  return is_shown(real) ? std::optional(real.string()) : std::nullopt;
+bool is_shown(const std::filesystem::path& folder, std::span<const MountedFolder> shown) {
+  return std::ranges::any_of(
+      shown, [&](const MountedFolder& each) { return is_within(folder.lexically_normal(), each.folder); });
+}
+
+// As systemd and the C library name it. It is empty if the machine does not say.
+std::string own_time_zone() {
+  constexpr std::string_view kFolder = "zoneinfo/";
+  std::error_code no_link;
+  const std::string file = std::filesystem::read_symlink("/etc/localtime", no_link);
+  const size_t at = file.find(kFolder);
+  return at == std::string::npos ? "" : file.substr(at + kFolder.size());
 }
 
 std::optional<uint32_t> number_in_options(const MountRecord& mount, std::string_view label) {
@@ -105,6 +106,7 @@ std::string mount_source(const Capability& root) {
 Submitter Submitter::this_process() {
   Submitter submitter = whereabouts();
   submitter.umask = current_umask();
+  submitter.time_zone = own_time_zone();
   for (const PassedLimit& kind : kPassedLimits) {
     rlimit own{};
     getrlimit(static_cast<int>(kind.resource), &own);
@@ -174,12 +176,21 @@ std::vector<std::string> Submitter::portable_environment(std::span<const Mounted
   for (const std::string& setting : environment) {
     const std::string name = setting.substr(0, setting.find('='));
     if (name.empty() || name == setting || is_local(name)) continue;
-    std::optional<std::string> value = setting.substr(name.size() + 1);
-    if (std::ranges::count(kMakeFlags, name) > 0) value = without_job_server(*value);
-    if (std::ranges::count(kFolderNames, name) > 0) value = shown_folder(*value, shown);
-    if (value) portable.push_back(name + "=" + *value);
+    const std::string value = setting.substr(name.size() + 1);
+    if (std::ranges::count(kFolderNames, name) > 0 && !is_shown(value, shown)) continue;
+    portable.push_back(std::ranges::count(kMakeFlags, name) > 0 ? name + "=" + without_job_server(value)
+                                                                : setting);
   }
+  if (!time_zone.empty() && !variable("TZ")) portable.push_back("TZ=" + time_zone);
   return portable;
+}
+
+std::vector<std::string> Submitter::named_folders() const {
+  std::vector<std::string> folders;
+  for (const std::string_view name : kFolderNames) {
+    if (std::optional<std::string> folder = variable(name)) folders.push_back(*std::move(folder));
+  }
+  return folders;
 }
 
 proto::ProcessOwner Submitter::owner(std::span<const MountedFolder> shown) const {

@@ -34,11 +34,14 @@ struct Submitter {
   // The environment, less what belongs to this machine, its desktop or Wick. A folder such as $HOME belongs
   // to this machine unless it lies in one of `shown`.
   std::vector<std::string> portable_environment(std::span<const MountedFolder> shown) const;
+  // The values of HOME, TMPDIR and the like.
+  std::vector<std::string> named_folders() const;
   // Who owns the files of the first of `shown`, or with none, who this process is.
   proto::ProcessOwner owner(std::span<const MountedFolder> shown) const;
   std::optional<std::string> variable(std::string_view name) const;
 
   std::vector<std::string> environment = {};  // NAME=VALUE
+  std::string time_zone = {};                 // The machine's, if it is known.
   uint32_t umask = 022;
   std::vector<proto::ResourceLimit> resource_limits = {};
   std::filesystem::path directory;  // Without symlinks. Empty if it has been removed or unmounted.
