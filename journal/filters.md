@@ -1,5 +1,7 @@
 # Telling a filter from a background process
 
+[A simpler rule](leftovers-and-input.md) replaced this one in 0.5.0.
+
 **The problem.** When a command exits, its `tee` or `xz` must be waited for, and its server must not. Once a filter has read all its input,
 it holds exactly what a helper holds that has inherited a spent pipe. The keeper guessed from signal masks, sessions and the name `sleep`,
 and was wrong both ways: it cut output with status 0, and it failed good tasks after 30 s.

@@ -10,11 +10,9 @@
 
 | Of the scripts | 0.4.0 | Now |
 | --- | --- | --- |
-| Sound ones that fail | 7 | 3. Two are monitors that are ended while they write a file, which is the mount's business. The third leaves such a monitor running |
+| Sound ones that fail | 7 | 1, which leaves a monitor running that writes a file. By this rule alone it was 3, and the mount's rule for ended writers mended two |
 | Faulty ones that lose output, and name no process | 4 | 0 |
 | Sound ones that wait 10 s | 0 | 3, whose server or watchdog holds a pipe |
-
-Three of the sound scripts need Blender, FFmpeg or `xvfb-run`, and were not run.
 
 **What was added to the rule, and why.** None of the losers was built.
 
