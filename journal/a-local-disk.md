@@ -28,6 +28,7 @@ What is given up is in the changelog. The largest loss is that `dash -c 'tool > 
 | Does an isolated job's close wait? | Always, or leave it to the release under a claim | The release, as before. If the file is still open at the job's next change, output or recall, it is published then |
 | `FUSE_ATOMIC_O_TRUNC` | Keep it, or do without | Without. In a prototype 37,169 of 51,426 racing appends were misplaced with it, and 0 of 53,113 without. It costs one more request for each `>` on an existing file |
 | Followers of a log that their machine appends to | One inode, or their own as before | Their own. With one, the prototype gave torn lines |
+| How does a follower avoid the zeros of its old last page? | Write the rest of that page through the mount first, or wait for its readers as before | Wait. The write gave no zeros in 7,751 growths of a prototype, but cannot serve a request for the size, a read-only file or a running program, so both would be needed. Instead a file's first growth searches all processes, and after it Linux asks for the size, which names each reader |
 | How does a creator learn that its name is wanted? | Any recall, or a flag in it | The flag. A job's reservation is recalled by every lookup, which would show viewers an empty frame |
 
 ## What went wrong on the way
@@ -39,6 +40,7 @@ What is given up is in the changelog. The largest loss is that `dash -c 'tool > 
 - A child's `execve` closes its parent's descriptors, and waited 30 s for a write that had yet to change anything. A file now counts as changed only once a write has taken effect.
 - Four looks at waiting threads were meant to be enough. But `tool > log 2>&1` sends no request for the `2>&1`, so a tool that crashed before its first line failed its task. The delayed look at its standard error stayed.
 - An exclusive file that had been shown empty counted as emptied, and its idle creator's lock then erased what another machine had written.
+- The loser of a close race for a name was refused before the winner's reservation could be recalled, and found no file. It now asks once more.
 
 ## What it costs
 

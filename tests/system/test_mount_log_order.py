@@ -47,13 +47,26 @@ class LogOrderTest(MountTest):
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         self.race_with_growth(folder, OPENS)
 
-    def race_with_growth(self, folder, start):
+    def test_nor_those_whose_file_only_another_machine_writes(self):
+        for start in OPENS, IS_SENT_IT:
+            (self.b / "log").write_text("first")
+            readers = self.start_readers(self.a, start)
+            for letter in "x" * 100 + ".":
+                shell(f"printf {letter} >> log", self.b)
+                os.stat(self.a / "log")
+            self.assertEqual([reader.wait() for reader in readers], [0] * 3)
+
+    def start_readers(self, folder, start):
         words = [sys.executable, "-c", READER.format(start)]
         readers = [self.enterContext(subprocess.Popen(words, cwd=folder, stdout=subprocess.PIPE))
                    for _ in range(3)]
         for reader in readers:
             self.addCleanup(reader.kill)
             reader.stdout.readline()
+        return readers
+
+    def race_with_growth(self, folder, start):
+        readers = self.start_readers(folder, start)
 
         def append_elsewhere():
             for _ in range(200):

@@ -82,6 +82,55 @@ class PrivateFiles(MountTest):
         self.assertEqual(creator("f.write(b' and half'); f.close()"), "ok")
         self.assertEqual((self.b / "lock").read_text(), "half and half")
 
+    def test_so_does_a_jobs_although_no_lookup_shows_it(self):
+        for start, name in ("", "lock"), ("mkdir own; cd own; ", "own/lock"):
+            job = self.enterContext(self.cluster.start(
+                "run", "--cwd", self.name, "--", "bash", "-c",
+                start + "set -C; exec 3> lock; printf half >&3; echo; read; printf ' and half' >&3",
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            job.stdout.readline()
+            self.assertFalse((self.b / name).exists())
+            with failing_with(self, errno.EEXIST):
+                open(self.b / name, "x")
+            self.assertEqual((self.b / name).read_text(), "")
+            job.communicate(b"\n")
+            self.assertEqual((job.returncode, (self.b / name).read_text()), (0, "half and half"))
+
+    def test_the_loser_of_a_race_for_a_name_finds_the_file_too(self):
+        racers = [Holder(self, folder) for folder in (self.a, self.b)]
+        for name in range(30):
+            for racer in racers:
+                racer.begin(f"f{name} = open('{name}', 'x')")
+            self.assertCountEqual([racer.answer() for racer in racers], ["ok", "EEXIST"])
+            self.assertEqual([(folder / str(name)).exists() for folder in (self.a, self.b)], [True, True])
+
+    def test_an_edit_shows_on_its_machine_under_the_name_that_another_has_given_its_file(self):
+        (self.b / "f").write_text("old")
+        writer = Holder(self, self.a)
+        self.assertEqual(writer("f = open('f', 'r+b', 0); f.write(b'X')"), "ok")
+        os.rename(self.b / "f", self.b / "g")
+        self.assertEqual([(folder / "g").read_text() for folder in (self.a, self.b)], ["Xld", "old"])
+        self.assertEqual((writer("f.close()"), shell("ls; cat g", self.b)), ("ok", "g\nXld"))
+
+    def test_two_machines_mappings_keep_each_others_bytes_in_one_page(self):
+        (self.a / "f").write_bytes(b"." * 10_000)
+        writers = [Holder(self, folder) for folder in (self.a, self.b)]
+        for writer in writers:
+            self.assertEqual(writer("import mmap; f = open('f', 'r+b'); m = mmap.mmap(f.fileno(), 0)"), "ok")
+        for own, writer in enumerate(writers):
+            writer.begin(f"[(m.__setitem__(at, 65 + {own}), at % 7 or os.stat('f'), at % 13 or m.flush()) "
+                         f"for at in range({own}, 10_000, 10)]; m.close(); f.close()")
+        self.assertEqual([writer.answer() for writer in writers], ["ok", "ok"])
+        self.assertTrue((self.b / "f").read_bytes() == b"AB........" * 1000)
+
+    def test_the_version_before_a_file_that_grew_while_it_was_open_is_the_one_to_restore(self):
+        for script in "{ sync f; printf ne; sync f; printf w; } > f", "sh -c 'printf new >&2' 2> f":
+            (self.b / "f").write_text("old")
+            shell(script, self.a)
+            self.assertEqual((self.b / "f").read_text(), "new")
+            self.cluster.run("restore", f"{self.name}/f")
+            self.assertEqual((self.b / "f").read_text(), "old")
+
     def hold(self):
         """Starts a job that has ended a monitor, and waits for a line of input."""
         (self.b / "f").write_text("old")
@@ -98,6 +147,12 @@ class PrivateFiles(MountTest):
         said = job.communicate(b"\n")[1]
         self.assertEqual((job.returncode, (self.b / "f").read_text()), (0, "held"))
         self.assertIn(f"{self.name}/f".encode(), said)
+
+    def test_it_is_still_held_after_a_rename(self):
+        for status, left in (3, "old"), (0, "held"):
+            (self.b / "f").write_text("old")
+            self.job(f"sh -c 'exec > t; printf held; kill $$' || true; mv t f; exit {status}", status=status)
+            self.assertEqual(shell("ls; cat f", self.b), f"f\n{left}")
 
     def test_the_task_fails_if_another_machine_has_replaced_it(self):
         job = self.hold()

@@ -26,12 +26,12 @@ bool is_runnable_reader(const ProcFolder& proc, pid_t thread, uint64_t inode_num
 
 // A descriptor may have been inherited, and by any process if its opener has gone.
 std::vector<pid_t> runnable_readers(const ProcFolder& proc, const std::set<pid_t>& openers,
-                                    uint64_t inode_number) {
+                                    uint64_t inode_number, bool everywhere) {
   std::vector<pid_t> to_search;
   to_search.reserve(openers.size());
   for (const pid_t opener : openers)
     to_search.push_back(static_cast<pid_t>(field(proc.read(opener, "status"), "Tgid")));
-  if (std::ranges::count(to_search, 0) > 0) to_search = proc.numbers(".");
+  if (everywhere || std::ranges::count(to_search, 0) > 0) to_search = proc.numbers(".");
   std::vector<pid_t> found;
   for (std::set<pid_t> searched; !to_search.empty();) {
     const pid_t process = to_search.back();
@@ -77,7 +77,7 @@ void note_size_asker(Inode& file, pid_t thread) {
   if (thread != 0) file.size_askers.push_back(thread);
 }
 
-void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_size) {
+void outwait_reads(const Processes& processes, Inode& file, uint64_t old_size) {
   std::set<pid_t> openers;
   for (const uint64_t handle : file.readers) openers.insert(opener_in(handle));
   for (const uint64_t handle : file.write_handles) {
@@ -86,10 +86,11 @@ void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_s
   }
   openers.erase(0);
   if (openers.empty() || old_size % static_cast<uint64_t>(getpagesize()) == 0) return;
+  const bool is_first = !std::exchange(file.has_grown, true);
   LinuxLoop& loop = processes.loop();
   const auto threads = std::make_shared<std::vector<pid_t>>();
   const auto search = [=, proc = processes.folder(), number = file.number, askers = file.size_askers] {
-    *threads = runnable_readers(*proc, openers, number);
+    *threads = runnable_readers(*proc, openers, number, is_first);
     std::ranges::copy_if(askers, std::back_inserter(*threads), [&](pid_t thread) {
       return std::ranges::count(*threads, thread) == 0 && is_runnable_reader(*proc, thread, number);
     });

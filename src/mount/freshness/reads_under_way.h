@@ -9,11 +9,12 @@
 namespace wick::mount {
 
 // For a thread whose read has gone past the file's end. It may have been sent its descriptor, so that no
-// search from the opener would find it.
+// search from the opener would find it. Linux asks only once a file has grown, so until then all processes
+// are searched.
 void note_size_asker(Inode& file, pid_t thread);
 
 // Call it after dropping the last page of a file of `old_size`, and before Linux learns of a greater size.
 // Blocks until each thread that may read the file has slept, ended a read, or had a core for long enough.
-void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_size);
+void outwait_reads(const Processes& processes, Inode& file, uint64_t old_size);
 
 }  // namespace wick::mount

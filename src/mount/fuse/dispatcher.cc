@@ -409,8 +409,8 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     const auto describe = [by_handle = file != nullptr,
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-      if (writes) return get_attributes(tree, request, inode);
       if (by_handle) note_size_asker(*inode, request.thread());
+      if (writes) return get_attributes(tree, request, inode);
       collect_all_stores(tree, *inode);
       catch_up(tree, *inode);
       if (has_lost_place(*inode)) return request.refuse(ESTALE);

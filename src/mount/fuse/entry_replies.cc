@@ -18,8 +18,8 @@ EntryReplies::EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel
       most_inodes_(std::max(session.options().file_cache_bytes / kCacheBytesForEachInode, kFewestInodes)) {}
 
 uint64_t EntryReplies::attributes_timeout(const Inode& inode) const {
-  const bool may_change_unseen =
-      inode.directory || inode.follows_log || is_counted(inode.entry) || outputs_.may_cover(inode.entry.name);
+  const bool may_change_unseen = inode.directory || inode.follows_log || inode.has_grown ||
+                                 is_counted(inode.entry) || outputs_.may_cover(inode.entry.name);
   return may_change_unseen ? 0 : kUnchangingFor / 1s;
 }
 

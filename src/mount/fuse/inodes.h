@@ -83,6 +83,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::set<uint64_t> readers;  // The handles that only read.
   std::set<uint64_t> write_handles;
   std::vector<pid_t> size_askers;  // See freshness/reads_under_way.h.
+  bool has_grown = false;  // Behind Linux's back. From then on it asks for the size at each read of the end.
   bool was_locked = false;
   bool lost_creation = false;  // Its first save went to a file that another machine had made meanwhile.
   bool was_opened = false;     // Or truncated, which needs no open.

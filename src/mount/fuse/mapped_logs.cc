@@ -14,8 +14,7 @@ bool follows_mappable_log(const Inode& opened) {
 
 // An older Linux would refuse such a descriptor a shared mapping, which more programs need.
 bool must_bypass_pages(const Tree& tree, pid_t thread, const Inode& opened) {
-  const bool may_be_log = opened.entry.interim || opened.entry.size == 0 || opened.being_written();
-  return (follows_mappable_log(opened) || (thread == 0 && may_be_log)) && tree.connection.maps_direct_files();
+  return (follows_mappable_log(opened) || thread == 0) && tree.connection.maps_direct_files();
 }
 
 void collect_all_stores(Tree& tree, const Inode& follower) {

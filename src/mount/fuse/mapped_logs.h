@@ -7,7 +7,7 @@
 
 namespace wick::mount {
 
-// For a file that the thread is opening to read. A log's reader outside the mount's pid namespace bypasses
+// For a file that the thread is opening to read. Any reader outside the mount's pid namespace bypasses
 // them too, since `outwait_reads` cannot see it.
 bool must_bypass_pages(const Tree& tree, pid_t thread, const Inode& opened);
 // For a follower whose size Linux asks for, as it does at each read that reaches the end. Blocks.

@@ -207,6 +207,8 @@ Result<void> update_in_place(Tree& tree, Inode& inode, const Takers* takers) {
     if (inode.writing) tell_mirrors(tree, inode);
     return 0;
   };
+  // A log's lines must not be saved ahead of its job's earlier changes.
+  if (inode.unpublished()) tree.drafts.wait_for_releases();
   return tree.kernel_turns.change_bytes(inode, tree.client.deadline(), change);
 }
 
