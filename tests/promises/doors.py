@@ -161,7 +161,6 @@ class Mount:
         self.do(lambda file: subprocess.run(["bash", "-c", DEATH, file], capture_output=True), path)
 
     def die_mapping(self, path: str, data: bytes) -> None:
-        """Linux does not tell how such a writer ended, so a workstation publishes, as a local disk would."""
         self.do(lambda file: subprocess.run(["bash", "-c", MAPPED_DEATH, file], input=data,
                                             capture_output=True), path)
 
@@ -203,7 +202,11 @@ class Job:
 
     def die_writing(self, path: str) -> None:
         with contextlib.suppress(Failed):
-            self.run(random.choice([DEATH, MAPPED_DEATH]), path, data=b"half a frame")
+            self.run(DEATH, path)
+
+    def die_mapping(self, path: str, data: bytes) -> None:
+        with contextlib.suppress(Failed):
+            self.run(MAPPED_DEATH, path, data=data)
 
 
 class Spawn(Job):

@@ -70,8 +70,8 @@ def names(log: Recorder, door: Door) -> Steps:
         elif dice < 0.34 and isinstance(door, Mount | Job):
             with log.call("die_writing"):
                 door.die_writing(name)
-        elif dice < 0.355 and isinstance(door, Mount):
-            # If the mount falls silent, the servers first name the file as it was at the close.
+        elif dice < 0.355 and isinstance(door, Mount | Job):
+            # The file is published at its close, and again with the stores.
             with (log.call("die_mapping", name=name, value=digest(data := data[:16])),
                   log.call("die_mapping", name=name, value=digest(MAPPED_START + data[8:]))):
                 door.die_mapping(name, data)
