@@ -28,7 +28,7 @@
 | The descriptors say who is writing | Asking the mount which files have unpublished changes | The keeper needs no call that can wait. The cost is loud: an idle leftover that has only inherited such a descriptor fails its task |
 
 **A wrong guess.** Stop, signal, continue looked the same as the signal alone. But Linux gives a stopped process's signal to whichever thread wakes first, and Python runs handlers only on its main thread.
-Services with a sleeping main thread never heard SIGTERM. So the keeper names the main thread. That takes a list of the processes, which missed a child that was being forked, so the keeper first waits until none is running.
+Services with a sleeping main thread never heard SIGTERM. So the keeper names the main thread. That takes a list of the processes, which missed a child that was being forked, so 5 of 900 kills at random moments waited out the grace period. The keeper now first waits until no process is running, and none of 5,000 did.
 
 **The cost.** `sleepy | gzip > out &` failed, and now gives a short file with status 0 and a report. Until its sleep ends, that first stage is the same as a monitor that holds a `tee`'s pipe, which is far commoner.
 
