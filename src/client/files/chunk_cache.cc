@@ -194,7 +194,8 @@ void ChunkCache::put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuf
   used_ -= entry.memory();
   // A sparse file's tree has many equal nodes, which share one buffer unless they are copied.
   const bool shares = slice_of || key.position.level > 0;
-  entry.pieces.assign(1, shares ? Piece{0, bytes, memory_for(bytes)} : piece_of(0, std::move(bytes)));
+  const Piece whole = shares ? Piece{0, bytes, memory_for(bytes)} : piece_of(0, std::move(bytes));
+  entry.pieces.assign(1, whole);
   entry.slice_of = std::move(slice_of);
   entry.held = kAllLeaves;
   entry.is_whole = true;
