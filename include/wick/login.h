@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "wick/address.h"
@@ -47,6 +48,9 @@ struct Login {
   std::shared_ptr<OutputGate> gate = nullptr;
   // The instances of services that its changes are made for. If null, all that serve through the session.
   std::shared_ptr<InstanceFences> instances = nullptr;
+  // For a sandbox: its processor's name, and the id of the job or 0. The history records them.
+  std::string processor = {};
+  uint64_t job = 0;
 };
 
 }  // namespace wick

@@ -87,8 +87,9 @@ struct NameOptions {
   // Unless it is 0, the name must have some version of the file with this serial, and that no other name.
   uint64_t if_serial = 0;
 
-  // These two are for a removal. If it is half of a rename, the history does not count the name as removed.
+  // These three are for a removal. If it is half of a rename, the history does not count the name as removed.
   bool renamed = false;
+  bool tidies = false;  // The process that made the name removes it, so `restore_tree` leaves it.
   std::optional<WayBack> way_back = std::nullopt;
 
   // The rest are for saves and links.
@@ -135,12 +136,33 @@ struct NameChange {
 
 inline constexpr size_t kMaxBatchSize = 1024;
 
+// Who made a change. It is empty for a change by the servers themselves, or by a release before 0.5.0.
+struct Author {
+  std::string user;  // The account's name. If the servers cannot find that out, `#` and its number.
+  std::string node;  // A processor's name, or any other machine's IP address.
+  uint64_t job = 0;
+};
+
+// What has happened to a name without leaving a version in its history.
+enum class NameEvent : uint8_t { none, moved, amended, revoked, forgotten, destroyed };
+
 // What a name used to stand for.
 struct PastEntry {
-  Entry entry;
+  Entry entry;              // An event that is no earlier version has no capability or content.
   int64_t ended = 0;        // Nanoseconds since 1970.
   bool removed = false;     // The name was removed, and not replaced.
   bool unfinished = false;  // Its writer failed, so the name never stood for it.
+  bool tidied = false;      // The process that had made the name removed it.
+  NameEvent event = NameEvent::none;
+  std::string moved_to = {};  // The new name, if it is in the same directory.
+  Author by = {};             // Who saved, linked or restored it.
+  Author ended_by = {};
+};
+
+enum class HistoryScope : uint8_t {
+  kept,      // The versions that were replaced or removed, without their authors.
+  versions,  // With authors, and also the files that were renamed in their directory to make way for others.
+  all,       // Also every other event, in the order of their ends.
 };
 
 class Names {
@@ -184,14 +206,17 @@ class Names {
   // Makes all the changes or none, to different names of one directory. Returns the entries that they leave.
   Result<std::vector<Entry>> change(const Capability& directory, std::span<const NameChange> changes);
 
-  // The versions that were replaced or removed within the retention time, oldest first.
-  Result<std::vector<PastEntry>> history(const Target& target);
+  // What the name has stood for within the retention time, oldest first.
+  Result<std::vector<PastEntry>> history(const Target& target, HistoryScope scope = HistoryScope::kept);
+  // Who saved, linked or restored this version of the name. It is empty if that has left the history.
+  Result<Author> author(const Target& target, uint64_t version);
   // Gives the name a new version that equals an earlier one; by default, the latest. A directory comes back
   // empty, with the history of its names.
   Result<Entry> restore(const Target& target, std::optional<uint64_t> version = std::nullopt);
   // Gives each free name at or below the target what was last removed from it, at or after the time `since`
   // by this machine's clock, which need not be right. Returns how many names came back. It fails if a removed
-  // directory is left behind, but not for a removed file whose name is in use.
+  // directory is left behind, but not for a removed file whose name is in use. It leaves what was tidied
+  // away.
   Result<uint64_t> restore_tree(const Target& target, int64_t since = 0);
   // Ends the name's history now, so that its files' space comes back; with `below`, also that of every name
   // under it. It needs `d` on the directories.

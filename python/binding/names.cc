@@ -3,8 +3,10 @@
 
 #include "binding.h"
 #include "client/connect/name_guards.h"
+#include "client/connect/node_names.h"
 #include "client/jobs/present_folder.h"
 #include "client/names/own_times.h"
+#include "client/names/past_versions.h"
 #include "client/names/trees.h"
 
 namespace wick::python {
@@ -160,17 +162,28 @@ Capability seal(PyConnection& connection, const py::object& tree, const py::obje
 
 // Python's `PastEntry` is an `Entry` with more fields.
 struct EarlierVersion : Entry {
-  bool removed = false;
-  bool unfinished = false;
+  PastEntry past;
 };
 
-std::vector<EarlierVersion> history(PyConnection& connection, const py::object& target) {
-  const auto past =
-      at(connection, target, [](Names& names, const Target& place) { return names.history(place); });
+std::vector<EarlierVersion> history(PyConnection& connection, const py::object& target, bool all) {
+  const HistoryScope scope = all ? HistoryScope::all : HistoryScope::versions;
+  auto past =
+      at(connection, target, [&](Names& names, const Target& place) { return names.history(place, scope); });
+  const NodeNames nodes(connection.folder());
   std::vector<EarlierVersion> versions;
   versions.reserve(past.size());
-  for (const PastEntry& each : past) versions.push_back({each.entry, each.removed, each.unfinished});
+  for (PastEntry& each : past) {
+    for (Author* author : {&each.by, &each.ended_by}) *author = nodes.named(*author);
+    versions.push_back({each.entry, each});
+  }
   return versions;
+}
+
+Author author(PyConnection& connection, const py::object& target) {
+  const auto find = [](Names& names, const Target& place) -> Result<Author> {
+    return names.author(place, WICK_TRY(names.lookup(place)).version);
+  };
+  return NodeNames(connection.folder()).named(at(connection, target, find));
 }
 
 Entry restore(PyConnection& connection, const py::object& target, Version version) {
@@ -178,7 +191,10 @@ Entry restore(PyConnection& connection, const py::object& target, Version versio
             [&](Names& names, const Target& place) { return names.restore(place, version); });
 }
 
-uint64_t restore_tree(PyConnection& connection, const py::object& target, std::optional<double> within) {
+uint64_t restore_tree(PyConnection& connection, const py::object& target, std::optional<double> within,
+                      bool tidied, bool overwritten) {
+  if (overwritten && !within)
+    throw py::value_error("`overwritten` needs `within`, to say how far to go back");
   const auto time = within.transform(duration_from);
   std::string first;
   size_t count = 0;
@@ -187,7 +203,8 @@ uint64_t restore_tree(PyConnection& connection, const py::object& target, std::o
   };
   const uint64_t restored =
       connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
-        return trees::restore(in_steps(client), WICK_TRY(named_target(client, text)), time, {}, remark);
+        const Target top = WICK_TRY(named_target(client, text));
+        return WICK_TRY(trees::restore(in_steps(client), top, time, {}, remark, {tidied, overwritten})).names;
       });
   if (count > 1)
     first += "; " + std::to_string(count - 1) + " more names have something left in their history";
@@ -225,15 +242,45 @@ void bind_entry(py::module_& module) {
         return py::str("Entry(name={!r}, kind={!r}, size={}, version={})")
             .format(str_from(self.name), kind_name(self.kind), self.size, self.version);
       });
-  py::class_<EarlierVersion, Entry>(module, "PastEntry", "A version in a name's history.")
-      .def_readonly("removed", &EarlierVersion::removed)
-      .def_readonly("unfinished", &EarlierVersion::unfinished);
+}
+
+py::object text_or_none(const std::string& text) {
+  return text.empty() ? py::none() : py::object(str_from(text));
+}
+
+template <typename Class, typename AuthorOf>
+void def_author(Class& bound, AuthorOf of) {
+  using Self = Class::type;
+  bound.def_property_readonly("user", [=](const Self& self) { return text_or_none(of(self).user); })
+      .def_property_readonly("node", [=](const Self& self) { return text_or_none(of(self).node); })
+      .def_property_readonly("job", [=](const Self& self) {
+        return of(self).job == 0 ? std::nullopt : std::optional(of(self).job);
+      });
+}
+
+void bind_history(py::module_& module) {
+  py::class_<Author> author(module, "Author", "Who made a change. What is not known is None.");
+  def_author(author, std::identity());
+  author.def("__repr__", [](const py::object& self) {
+    return py::str("Author(user={0.user!r}, node={0.node!r}, job={0.job})").format(self);
+  });
+  py::class_<EarlierVersion, Entry> past(module, "PastEntry", "A version or an event in a name's history.");
+  def_author(past, [](const EarlierVersion& self) { return self.past.by; });
+  past.def_property_readonly("removed", [](const EarlierVersion& self) { return self.past.removed; })
+      .def_property_readonly("unfinished", [](const EarlierVersion& self) { return self.past.unfinished; })
+      .def_property_readonly("tidied", [](const EarlierVersion& self) { return self.past.tidied; })
+      .def_property_readonly("ending", [](const EarlierVersion& self) { return ending_name(self.past); })
+      .def_property_readonly("ended_ns", [](const EarlierVersion& self) { return self.past.ended; })
+      .def_property_readonly("ended_by", [](const EarlierVersion& self) { return self.past.ended_by; })
+      .def_property_readonly("moved_to",
+                             [](const EarlierVersion& self) { return text_or_none(self.past.moved_to); });
 }
 
 }  // namespace
 
 void bind_names(py::module_& module, ConnectionClass& connection) {
   bind_entry(module);
+  bind_history(module);
   py::class_<Listing>(module, "Listing")
       .def("__iter__", [](const py::object& self) { return self; })
       .def("__next__", &Listing::next);
@@ -251,9 +298,12 @@ void bind_names(py::module_& module, ConnectionClass& connection) {
       .def("remove_tree", remove_tree, "target"_a, "Removes a name and all that is under it.")
       .def("rename", rename, "old"_a, "new"_a, "Moves a name atomically, and returns its new version.")
       .def("seal", seal, "target"_a, "new"_a, "Names a copy of the tree that can never change.")
-      .def("history", history, "target"_a, "The name's earlier versions that can be restored, oldest first.")
+      .def("history", history, "target"_a, "all"_a = false,
+           "The name's earlier versions, oldest first. With `all`, also its moves and other events.")
+      .def("author", author, "target"_a, "Who saved, linked or restored what the name stands for now.")
       .def("restore", restore, "target"_a, "version"_a = py::none(), "Brings an earlier version back.")
-      .def("restore_tree", restore_tree, "target"_a, "within"_a = py::none(),
+      .def("restore_tree", restore_tree, "target"_a, "within"_a = py::none(), "tidied"_a = false,
+           "overwritten"_a = false,
            "Brings back the names removed at or below it, or those of the last seconds. Returns how many.")
       .def("forget", forget, "target"_a, "recursive"_a = false,
            "Gives up the name's earlier versions, so that their space comes back soon.");

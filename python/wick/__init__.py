@@ -7,7 +7,7 @@
 Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 """
 
-from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
+from ._wick import (Author, Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
                     Processor, Result, Share, Task, Usage, __version__)
 from .administering import expel_fleet, fleet_ticket, join, recover, rekey, renew_user
 from .connecting import connect
@@ -16,6 +16,7 @@ from .errors import Error, OutcomeUnknown
 from .service import Service
 
 __all__ = [
+    "Author",
     "Capability",
     "Connection",
     "Entry",

@@ -35,9 +35,22 @@ class Entry:
     end_unseen: bool
     points_to: str | None
 
+class Author:
+    user: str | None
+    node: str | None
+    job: int | None
+
 class PastEntry(Entry):
+    user: str | None
+    node: str | None
+    job: int | None
     removed: bool
     unfinished: bool
+    tidied: bool
+    ending: str
+    ended_ns: int
+    ended_by: Author
+    moved_to: str | None
 
 class Result:
     status: int
@@ -156,9 +169,11 @@ class Connection:
     def remove_tree(self, target: _Target) -> None: ...
     def rename(self, old: _Target, new: _Target) -> int: ...
     def seal(self, target: _Target, new: _Target) -> Capability: ...
-    def history(self, target: _Target) -> builtins.list[PastEntry]: ...
+    def history(self, target: _Target, all: bool = False) -> builtins.list[PastEntry]: ...
+    def author(self, target: _Target) -> Author: ...
     def restore(self, target: _Target, version: int | None = None) -> Entry: ...
-    def restore_tree(self, target: _Target, within: float | None = None) -> int: ...
+    def restore_tree(self, target: _Target, within: float | None = None, tidied: bool = False,
+                     overwritten: bool = False) -> int: ...
     def forget(self, target: _Target, recursive: bool = False) -> None: ...
     def change(self, directory: _Target, changes: Mapping[_Name, Capability | _Data | None],
                if_versions: Mapping[_Name, int] | None = None) -> builtins.list[Entry]: ...

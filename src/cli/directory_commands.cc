@@ -5,6 +5,7 @@
 #include "cli/signals.h"
 #include "cli/with_target.h"
 #include "client/connect/name_guards.h"
+#include "client/connect/node_names.h"
 #include "client/connect/target_text.h"
 #include "client/connect/transfers.h"
 #include "client/names/own_times.h"
@@ -95,6 +96,11 @@ Result<void> stat_command(Command& command) {
     Json fields = entry_json(entry);
     if (entry.kind == EntryKind::file && entry.capability.allows(kRead)) {
       fields["servers"] = WICK_TRY(Files(client).servers(entry.capability));
+    }
+    const Author author = WICK_TRY(names.author(target, entry.version));
+    const Json who = author_json(NodeNames(command.folder()).named(author));
+    for (const auto& [key, value] : who.items()) {
+      if (command.json() || !value.is_null()) fields[key] = value;
     }
     if (command.json()) return print_json(fields);
     fields["mode"] = fmt::format("{:04o}", entry.mode);

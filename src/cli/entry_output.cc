@@ -42,6 +42,17 @@ Json entry_json(const Entry& entry) {
   return json;
 }
 
+Json author_json(const Author& author) {
+  if (author.user.empty()) return {{"user", nullptr}, {"node", nullptr}, {"job", nullptr}};
+  return {{"user", author.user}, {"node", author.node}, {"job", author.job == 0 ? Json() : Json(author.job)}};
+}
+
+std::string author_text(const Author& author) {
+  if (author.user.empty()) return "";
+  return fmt::format(" by {} on {}{}", printable(author.user), printable(author.node),
+                     author.job == 0 ? "" : fmt::format(" in job {}", author.job));
+}
+
 std::string entry_line(const Entry& entry) {
   std::string line = fmt::format(
       "{} {:4} {:>12} {:>7} {} {}", mode_text(entry), rights_text(entry.capability.rights), entry.size,

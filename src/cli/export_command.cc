@@ -1,10 +1,14 @@
 // `wick export`: a tree as a tar stream, depth first, a page of names at a time.
+//
+// It holds each directory and each file's bytes once. Their other names are links to those, by path and
+// rights.
 #include <fcntl.h>
 #include <fmt/format.h>
 
 #include <deque>
 #include <map>
 
+#include "cli/archive_places.h"
 #include "cli/durable.h"
 #include "cli/file_transfer.h"
 #include "cli/output.h"
@@ -23,6 +27,11 @@ namespace {
 constexpr uint64_t kLargestPrefetched = 256 << 10;
 constexpr size_t kPrefetchedAtOnce = 128;
 
+// Both are paths from the top.
+std::string relative_path(const std::string& from_directory, const std::string& to) {
+  return Path(to).lexically_relative(from_directory);
+}
+
 class Exporter {
  public:
   Exporter(const Client& client, TarWriter& tar) : client_(client), tar_(tar) {}
@@ -30,6 +39,7 @@ class Exporter {
   // An error leaves the stream without its end mark.
   Result<void> write_tree(Entry top) {
     if (top.version == 0) top.mode = 0755;
+    top_rights_ = top.capability.rights;
     WICK_TRY(walk_.note(enter(WICK_TRY(open(top, Branch(top.capability, "."))))));
     while (!levels_.empty()) {
       const Result<std::optional<Entry>> entry = next_in(levels_.back());
@@ -40,6 +50,12 @@ class Exporter {
       } else {
         levels_.pop_back();
       }
+    }
+    for (const Lent& lent : lent_) WICK_TRY(write_lent(lent));
+    for (const Link& link : links_) {
+      if (!places_.has_written(link.directory) || places_.of_directory(link.directory) != link.leads_to)
+        WICK_TRY(walk_.pass_over(link.path,
+                                 Error{Code::version_conflict, "its directory has moved or gone meanwhile"}));
     }
     WICK_TRY(stamps_.check(walk_));
     return offloaded(loop_, [&] { return tar_.finish(); });
@@ -56,6 +72,20 @@ class Exporter {
     size_t copy = 0;  // Each link to a directory begins a copy of its own.
     std::vector<Entry> page = {};
     size_t taken = 0;
+  };
+
+  // One that was written before its directory.
+  struct Link {
+    std::string path;
+    uint64_t directory = 0;
+    std::string leads_to;
+  };
+
+  // A file's name with fewer rights than its directory. An import gives a file's first name every right, so
+  // this one waits for the end in case a fuller one follows.
+  struct Lent {
+    Entry file;
+    std::string path;
   };
 
   Result<std::optional<Entry>> next_in(Level& level) {
@@ -94,6 +124,7 @@ class Exporter {
     WICK_TRY(begin(
         {level.branch.path(), TarEntry::Type::directory, 0, directory.mode, directory.modified, "", seal}));
     level.copy = directory.home && !levels_.empty() ? levels_.back().copy : ++copies_;
+    places_.wrote_directory(directory.capability.object, level.branch.path());
     levels_.push_back(std::move(level));
     return {};
   }
@@ -101,25 +132,21 @@ class Exporter {
   // Two names are one file only if they can be read alike, since one of them may have been revoked.
   using Identity = std::tuple<size_t, uint64_t, Check>;
   Identity identity_of(const Entry& entry) const {
-    return {levels_.back().copy, entry.serial,
-            entry.capability.restricted(kRead).value_or(entry.capability).check};
+    return {levels_.back().copy, entry.serial, reading_check(entry)};
   }
 
   void note_written(const Entry& entry, const std::string& path) {
-    if (entry.links >= kSeveralNames) first_names_.emplace(identity_of(entry), path);
+    if (entry.links >= kSeveralNames && !levels_.empty()) first_names_.emplace(identity_of(entry), path);
   }
 
   Result<void> write_entry(const Entry& entry, const Branch& parent) {
     if (is_scaffold(entry)) return {};
     const std::string path = parent.path(entry.name);
-    if (entry.kind == EntryKind::directory) {
-      Result<Level> level = open(entry, parent.below(entry));
-      return level ? enter(*std::move(level)) : walk_.pass_over(path, level.error());
-    }
+    if (entry.kind == EntryKind::directory) return write_directory(entry, parent);
     if (const auto room = parent.require_room_below(); !room) return walk_.pass_over(path, room);
     if (const auto first = first_names_.find(identity_of(entry)); first != first_names_.end())
       return begin({path, TarEntry::Type::hard_link, 0, entry.mode, entry.modified, first->second});
-    if (entry.kind == EntryKind::file) return write_file(entry, path);
+    if (entry.kind == EntryKind::file) return write_file_or_link(entry, path, parent.directory());
     if (entry.kind == EntryKind::symlink) {
       note_written(entry, path);
       return begin({path, TarEntry::Type::symlink, 0, entry.mode, entry.modified, entry.content});
@@ -127,30 +154,115 @@ class Exporter {
     return walk_.pass_over(path, Error{Code::invalid, "it is not a file, a directory or a symlink"});
   }
 
-  // A file cannot be left out once its header has been written. So the header waits for the first chunk, and
-  // a file of several is read through beforehand.
-  Result<void> write_file(const Entry& file, const std::string& path) {
-    Files files(client_);
-    const std::shared_ptr<void> hold = files.hold(file.file());
-    if (file.size > files::kChunkSize) {
-      const auto read = files.stream(file.file(), 0, file.size, [](const Bytes&) { return Result<void>(); });
-      if (!read) return walk_.pass_over(path, read);
+  Result<void> write_directory(const Entry& entry, const Branch& parent) {
+    const std::string path = parent.path(entry.name);
+    const uint64_t object = entry.capability.object;
+    if (!entry.home && !places_.has_written(object)) WICK_TRY(places_.survey(levels_.front().branch));
+    const std::optional<std::string> place = places_.of_directory(object);
+    if (place && place != path && (!entry.home || places_.has_written(object) || levels_.back().copy != 1))
+      return write_link(entry, parent, *place);
+    Result<Level> level = open(entry, parent.below(entry));
+    if (!level) return walk_.pass_over(path, level.error());
+    if (!entry.home) tell_of_copy(path);
+    return enter(*std::move(level));
+  }
+
+  static void tell_of_copy(const std::string& path) {
+    print_error(printable(path) + ": it is a link to something outside the archive, and has been copied");
+  }
+
+  Result<void> write_link(const Entry& entry, const Branch& parent, const std::string& place) {
+    const std::string path = parent.path(entry.name);
+    // A name that has been revoked must not come back to life.
+    const Result<int64_t> time = names_.directory_time(entry.capability);
+    if (!time) return walk_.pass_over(path, time.error());
+    if (!places_.has_written(entry.capability.object))
+      links_.push_back({path, entry.capability.object, place});
+    return begin({path, TarEntry::Type::symlink, 0, entry.mode, *time, relative_path(parent.path(), place),
+                  false, entry.capability.rights});
+  }
+
+  Result<void> write_file_or_link(const Entry& file, const std::string& path, const Capability& directory) {
+    if (const auto place = places_.of_file(file)) return write_shared(file, path, *place);
+    if (!file.capability.allows(directory.rights) && file.capability.allows(kRead)) {
+      lent_.push_back({file, path});
+      return {};
     }
-    const TarEntry header{path, TarEntry::Type::file, file.size, file.mode, file.modified};
+    if (WICK_TRY(write_file(file, path)) && (file.sealed || file.capability.allows(top_rights_)))
+      places_.wrote_file(file, directory.object);
+    return {};
+  }
+
+  Result<void> write_lent(const Lent& lent) {
+    if (const auto place = places_.of_file(lent.file)) return write_shared(lent.file, lent.path, *place);
+    if (WICK_TRY(write_file(lent.file, lent.path))) tell_of_copy(lent.path);
+    return {};
+  }
+
+  Result<void> write_shared(const Entry& file, const std::string& path, const std::string& place) {
+    note_written(file, path);
+    return begin(
+        {path, TarEntry::Type::hard_link, 0, file.mode, file.modified, place, false, file.capability.rights});
+  }
+
+  // Reads it through. Nothing if it has no holes.
+  Result<std::optional<std::vector<TarEntry::Range>>> find_data(const Entry& file) {
+    constexpr size_t kSmallestHole = 64 << 10;
+    static const std::string zeros(kSmallestHole, '\0');
+    std::vector<TarEntry::Range> data;
+    uint64_t offset = 0;
+    WICK_TRY(Files(client_).stream(file.file(), 0, file.size, [&](const Bytes& bytes) {
+      for (size_t at = 0; at < bytes.size(); at += kSmallestHole) {
+        const std::string_view part = bytes.view().substr(at, kSmallestHole);
+        if (!zeros.starts_with(part)) {
+          if (data.empty() || data.back().offset + data.back().size != offset) data.push_back({offset});
+          data.back().size += part.size();
+        }
+        offset += part.size();
+      }
+      return Result<void>();
+    }));
+    if (data.size() == 1 && data.front().size == file.size) return std::nullopt;
+    return data;
+  }
+
+  // A file cannot be left out once its header has been written. So the header waits for the first chunk, and
+  // a file of several is read through beforehand. False if it has been passed over.
+  Result<bool> write_file(const Entry& file, const std::string& path) {
+    const std::shared_ptr<void> hold = Files(client_).hold(file.file());
+    TarEntry header{path, TarEntry::Type::file, file.size, file.mode, file.modified};
     bool begun = false;
-    auto copied = copy_out(client_, file.file(), 0, file.size, progress_.bytes,
-                           [&](std::string_view bytes) -> Result<void> {
-                             if (!std::exchange(begun, true)) WICK_TRY(tar_.begin(header));
-                             return tar_.write(bytes);
-                           });
+    uint64_t written = 0;
+    const auto skip_to = [&](uint64_t offset) -> Result<void> {
+      if (!std::exchange(begun, true)) WICK_TRY(tar_.begin(header));
+      return tar_.skip(offset - std::exchange(written, offset));
+    };
+    const auto copy = [&]() -> Result<void> {
+      if (file.size > files::kChunkSize) header.data = WICK_TRY(find_data(file));
+      for (const TarEntry::Range& range :
+           header.data.value_or(std::vector<TarEntry::Range>{{0, file.size}})) {
+        WICK_TRY(copy_out(client_, file.file(), range.offset, range.size, progress_.bytes,
+                          [&](std::string_view bytes) -> Result<void> {
+                            WICK_TRY(skip_to(std::max(written, range.offset)));
+                            written += bytes.size();
+                            return tar_.write(bytes);
+                          }));
+      }
+      return begun && written == file.size ? Result<void>()
+                                           : offloaded(loop_, [&] { return skip_to(file.size); });
+    };
+    Result<void> copied = copy();
     if (copied) {
       note_written(file, path);
       ++progress_.files;
-      return begun ? copied : begin(header);
+      return true;
     }
-    if (!begun) return walk_.pass_over(path, copied);
+    if (!begun) {
+      WICK_TRY(walk_.pass_over(path, copied));
+      return false;
+    }
     copied.error().message.insert(0, path + ": ");
-    return copied;
+    return fail(copied.error());
   }
 
   const Client& client_;
@@ -160,6 +272,10 @@ class Exporter {
   TreeStamps stamps_{client_};
   std::deque<Level> levels_;
   size_t copies_ = 0;
+  Rights top_rights_ = 0;
+  ArchivePlaces places_{client_};
+  std::vector<Link> links_;
+  std::vector<Lent> lent_;
   std::map<Identity, std::string> first_names_;  // Of the files that have hard links.
   TreeProgress walk_{print_error};
   Progress progress_{loop_};

@@ -3,28 +3,75 @@
 
 #include "cli/entry_output.h"
 #include "cli/with_target.h"
+#include "client/connect/node_names.h"
 #include "client/jobs/present_folder.h"
+#include "client/names/past_versions.h"
 #include "client/names/trees.h"
 
 namespace wick::cli {
+namespace {
+
+// An event has no capability, and one whose entry has been forgotten has only its version.
+Json past_json(const PastEntry& past) {
+  Json item = entry_json(past.entry);
+  if (past.entry.capability == Capability()) item["capability"] = nullptr;
+  item.update(author_json(past.by));
+  item["ended"] = past.ended;
+  item["ending"] = ending_name(past);
+  item["ended_by"] = author_json(past.ended_by);
+  item["removed"] = past.removed;
+  item["unfinished"] = past.unfinished;
+  item["tidied"] = past.tidied;
+  if (!past.moved_to.empty()) item["moved_to"] = past.moved_to;
+  return item;
+}
+
+std::string ending_text(const PastEntry& past) {
+  std::string how(ending_name(past));
+  if (!past.moved_to.empty()) how += " to " + printable(past.moved_to);
+  if (past.moved_to.empty() && past.event == NameEvent::moved) how += " to another directory";
+  return fmt::format("{} {}{}{}", how, time_text(past.ended), author_text(past.ended_by),
+                     past.tidied ? ", by the program that made it" : "");
+}
+
+std::string past_line(const PastEntry& past) {
+  const bool has_entry = past.event == NameEvent::none || past.entry.changed != 0;
+  const std::string writer = author_text(past.by);
+  return fmt::format("{}{}{}  ({})\n", has_entry ? entry_line(past.entry) : printable(past.entry.name),
+                     writer.empty() ? "" : " ", writer, ending_text(past));
+}
+
+Result<std::vector<PastEntry>> history_with_nodes(Names& names, const Target& target, HistoryScope scope,
+                                                  const NodeNames& nodes) {
+  std::vector<PastEntry> versions = WICK_TRY(names.history(target, scope));
+  for (PastEntry& past : versions) {
+    for (Author* author : {&past.by, &past.ended_by}) *author = nodes.named(*author);
+  }
+  return versions;
+}
+
+}  // namespace
 
 Result<void> history_command(Command& command) {
   std::string text;
+  bool all = false;
+  command.flag("-a,--all", all, "also moves, changes of attributes, revocations and `forget`");
   command.argument("TARGET", text, "a name, which need not exist now");
   command.parse();
   return with_target(command, text, [&](Client&, Names& names, const Target& target) -> Result<void> {
-    const std::vector<PastEntry> versions = WICK_TRY(names.history(target));
-    if (versions.empty()) WICK_TRY(names.lookup(target));
+    const NodeNames nodes(command.folder());
+    const auto versions =
+        WICK_TRY(history_with_nodes(names, target, all ? HistoryScope::all : HistoryScope::versions, nodes));
+    if (Result<Entry> present = versions.empty() ? names.lookup(target) : Entry(); !present) {
+      const auto events = history_with_nodes(names, target, HistoryScope::all, nodes);
+      if (events && !events->empty()) present.error().message += ": it was " + ending_text(events->back());
+      return fail(present.error());
+    }
     Json list = Json::array();
     std::string lines;
     for (const PastEntry& past : versions) {
-      Json& item = list.emplace_back(entry_json(past.entry));
-      item["ended"] = past.ended;
-      item["removed"] = past.removed;
-      item["unfinished"] = past.unfinished;
-      const char* ending = past.removed ? "removed" : "replaced";
-      lines += fmt::format("{}  ({} {})\n", entry_line(past.entry), past.unfinished ? "unfinished" : ending,
-                           time_text(past.ended));
+      list.push_back(past_json(past));
+      lines += past_line(past);
     }
     return command.json() ? print_json(list) : write_out(lines);
   });
@@ -35,14 +82,20 @@ Result<void> restore_command(Command& command) {
   std::optional<std::string> version_text;
   bool recursive = false;
   std::optional<Duration> within;
+  trees::AlsoRestore also;
   command.flag("-r,--recursive", recursive, "bring back every name that was removed at or below TARGET");
   command.option("--within", within, "with -r: only those removed this recently");
+  command.flag("--tidied", also.tidied,
+               "with -r: also names that were removed by the programs that made them");
+  command.flag("--overwritten", also.overwritten,
+               "with --within: also give each file the first version that it lost in that time");
   command.argument("TARGET", text, "the name to bring back");
   command.argument("VERSION", version_text, "one that `wick history` lists; the latest by default");
   command.parse();
-  if (recursive ? version_text.has_value() : within.has_value()) {
-    command.wrong_usage("give either a VERSION, or -r with an optional --within");
-  }
+  if (recursive ? version_text.has_value() : within || also.tidied || also.overwritten)
+    command.wrong_usage("give either a VERSION, or -r with its options");
+  if (also.overwritten && !within)
+    command.wrong_usage("--overwritten needs --within, to say how far to go back");
   if (recursive) command.time_each_step();
   std::optional<uint64_t> version;
   if (version_text) {
@@ -54,10 +107,15 @@ Result<void> restore_command(Command& command) {
       const Entry entry = WICK_TRY(names.restore(target, version));
       return command.json() ? print_json(entry_json(entry)) : print_line(entry_line(entry));
     }
-    const uint64_t restored = WICK_TRY(
-        trees::restore(client, WICK_TRY(named_target(client, text)), within, print_error, print_error));
-    return command.json() ? print_json({{"restored", restored}})
-                          : print_line(fmt::format("names restored: {}", restored));
+    const Target top = WICK_TRY(named_target(client, text));
+    const trees::Restored restored =
+        WICK_TRY(trees::restore(client, top, within, print_error, print_error, also));
+    if (restored.tidied_left > 0)
+      print_error("--tidied also brings back what programs removed themselves, such as journals and locks");
+    if (restored.overwritten_left > 0) print_error("--overwritten also brings back what was overwritten");
+    if (restored.names == 0) return fail(Code::not_found, "nothing was restored");
+    return command.json() ? print_json({{"restored", restored.names}})
+                          : print_line(fmt::format("names restored: {}", restored.names));
   });
 }
 

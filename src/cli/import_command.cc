@@ -4,6 +4,7 @@
 // It never removes or hides a directory. One that is sealed in the archive is sealed only if the import has
 // made it. Behind a link, and where nothing can be changed, it only checks that the names are there.
 // It does that last, since a link may lead to a directory that a later part of the stream restores.
+// For the same reason it makes the links to directories only once the stream has ended.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -139,17 +140,12 @@ class Importer {
     reading_ = false;
     savers_.join();
     if (outcome_ && directories_.empty()) outcome_ = open({}, top_, nullptr, false);
-    // Directories are finished last and from the bottom up, since changing a name changes its directory's
-    // time.
-    for (auto& [place, directory] : std::views::reverse(directories_)) {
-      Result<void> finished = outcome_ ? finish(directory) : outcome_;
-      if (!finished && directory.scaffold) finished = fail(directory.scaffold->abandon(finished.error()));
-      if (outcome_) {
-        settle(path_of(place), finished);
-      } else {
-        outcome_ = finished;
-      }
+    // A link records whether its directory is sealed.
+    finish_directories(true);
+    for (const auto& [place, link] : links_) {
+      if (outcome_) settle(link.path, link_directory(link, place));
     }
+    finish_directories(false);
     check_expected();
     if (const std::string lost = losses_.text(); !lost.empty()) print_error(lost);
     return walk_.conclude_with(outcome_, "a part of the archive may have been imported");
@@ -180,6 +176,20 @@ class Importer {
   };
 
   static std::string path_of(const Place& place) { return fmt::format("./{}", fmt::join(place, "/")); }
+
+  // They are finished last and from the bottom up, since changing a name changes its directory's time.
+  void finish_directories(bool to_be_sealed) {
+    for (auto& [place, directory] : std::views::reverse(directories_)) {
+      if (directory.to_be_sealed != to_be_sealed) continue;
+      Result<void> finished = outcome_ ? finish(directory) : outcome_;
+      if (!finished && directory.scaffold) finished = fail(directory.scaffold->abandon(finished.error()));
+      if (outcome_) {
+        settle(path_of(place), finished);
+      } else {
+        outcome_ = finished;
+      }
+    }
+  }
 
   void read_all() {
     while (outcome_) {
@@ -294,10 +304,14 @@ class Importer {
     // saved.
     saved_.wait_for([&] { return !saving_.contains(place) && saving_.size() < kSavedAtOnce; });
     passed_over_.erase(place);
+    links_.erase(place);
     const Directory* parent = WICK_TRY(parent_of(place));
     // The directory has been reported already.
     if (parent != nullptr && !parent->capability) return {};
-    if (parent != nullptr && !parent->is_writable()) return expect(entry, place, parent->target_of(place));
+    const bool leads_to_directory = entry.type == Type::symlink && entry.link_rights;
+    if (parent != nullptr && !parent->is_writable())
+      return expect(leads_to_directory ? TarEntry{entry.path, Type::directory} : entry, place,
+                    parent->target_of(place));
     if (entry.type == Type::directory) {
       if (!directories_.contains(place)) WICK_TRY(open_below(parent, place, entry.sealed));
       directories_.at(place).entry = entry;
@@ -306,6 +320,10 @@ class Importer {
     if (parent == nullptr) return fail(Code::is_directory, "it would replace the target");
     const Target target = parent->target_of(place);
     if (entry.type == Type::hard_link) return link(entry, place, target);
+    if (leads_to_directory) {
+      links_.emplace(place, entry);
+      return {};
+    }
     if (entry.type == Type::symlink) {
       in_background(entry, place,
                     [=, this] { return names_.symlink(target, entry.link, attributes_of(entry)); });
@@ -322,7 +340,7 @@ class Importer {
     });
   }
 
-  Result<Entry> original_of(const TarEntry& hard_link) {
+  Result<Target> place_of_original(const TarEntry& hard_link) {
     const Place original = place_of(hard_link.link);
     WICK_TRY(check_place(original));
     saved_.wait_for([&] { return !saving_.contains(original); });
@@ -334,7 +352,11 @@ class Importer {
         return fail(same.error().code,
                     "it is a hard link to " + hard_link.link + ": " + same.error().message);
     }
-    Entry found = WICK_TRY(names_.lookup(parent->target_of(original)));
+    return parent->target_of(original);
+  }
+
+  Result<Entry> original_of(const TarEntry& hard_link) {
+    Entry found = WICK_TRY(names_.lookup(WICK_TRY(place_of_original(hard_link))));
     if (found.kind == EntryKind::directory)
       return fail(Code::is_directory, "it is a hard link to a directory");
     return found;
@@ -363,18 +385,74 @@ class Importer {
     return draft;
   }
 
+  // It can lead only to a directory that the archive has, and replaces nothing.
+  Result<void> link_directory(const TarEntry& link, const Place& place) {
+    const Path from = Path(path_of(place)).parent_path();
+    const Place leads_to = place_of((from / link.link).lexically_normal());
+    const auto expected = expected_.find(leads_to);
+    const bool is_in_archive =
+        directories_.contains(leads_to) ||
+        (expected != expected_.end() && expected->second.entry.type == Type::directory);
+    if (link.link.starts_with('/') || !is_in_archive)
+      return fail(Code::not_found, "it is a link to a directory that the archive lacks");
+    Target there = top_;
+    there.names.insert(there.names.end(), leads_to.begin(), leads_to.end());
+    const Entry directory = WICK_TRY(names_.lookup(there));
+    if (directory.kind != EntryKind::directory)
+      return fail(Code::not_directory, "it is a link to a directory that was passed over");
+    const Target target = WICK_TRY(parent_of(place))->target_of(place);
+    if (const Result<Entry> old = names_.lookup(target)) {
+      if (old->capability.same_object(directory.capability)) return {};
+      return fail(Code::exists,
+                  "it is a link to " + path_of(leads_to) + " in the archive, but the name is in use");
+    }
+    const Capability granted = WICK_TRY(restricted(directory.capability, *link.link_rights));
+    WICK_TRY(walk_.note(names_.link(target, granted, {.if_version = 0, .mode = link.mode})));
+    return {};
+  }
+
+  Result<Capability> restricted(const Capability& capability, Rights keep) {
+    if (const auto derived = capability.restricted(keep)) return *derived;
+    return object::restrict(client_.session.kernel(), capability, keep, client_.deadline());
+  }
+
+  // Gives the name the same bytes, as `wick ln` and `wick seal` do.
+  Result<Entry> share(const TarEntry& entry, const Entry& original, const Target& target) {
+    if (original.kind != EntryKind::file) return fail(Code::invalid, "it is a link to what is not a file");
+    if (const Result<Entry> old = names_.lookup(target); old && old->kind == EntryKind::directory)
+      return fail(Code::is_directory, "it would replace a directory");
+    if (original.capability.allows(*entry.link_rights))
+      return names_.link(target, WICK_TRY(restricted(original.capability, *entry.link_rights)),
+                         attributes_of(entry));
+    // Its first name is in a tree that was sealed already, so only a copy can have those rights.
+    const File base = original.file();
+    const std::unique_ptr<Draft> copy = Files(client_).draft(&base);
+    return names_.save(target, WICK_TRY(copy->upload()), attributes_of(entry));
+  }
+
   Result<void> link(const TarEntry& entry, const Place& place, const Target& target) {
+    if (entry.link_rights && !expected_.contains(place_of(entry.link))) {
+      const Target first = WICK_TRY(place_of_original(entry));
+      in_background(entry, place, [=, this]() -> Result<Entry> {
+        return share(entry, WICK_TRY(names_.lookup(first)), target);
+      });
+      return {};
+    }
     Result<Entry> original = original_of(entry);
     if (const Expected* kept = kept_original_of(entry);
         !original && spoils_one_name(original.error()) && kept != nullptr) {
       if (kept->spooled_at) {
-        losses_.add_hard_link(entry.path);
+        if (!entry.link_rights) losses_.add_hard_link(entry.path);
         save(entry, place, target, WICK_TRY(draft_of(*kept)));
         return {};
       }
       original = Entry{.kind = EntryKind::symlink, .content = kept->entry.link};
     }
     const Entry found = WICK_TRY(std::move(original));
+    if (entry.link_rights) {
+      WICK_TRY(walk_.note(share(entry, found, target)));
+      return {};
+    }
     // Unlike a save, a link would take the place of a link to a directory.
     const Result<Entry> old = names_.lookup(target);
     if (old && old->kind == EntryKind::directory)
@@ -540,6 +618,7 @@ class Importer {
   Names names_{client_};
   std::map<Place, Directory> directories_;
   std::map<Place, Expected> expected_;
+  std::map<Place, TarEntry> links_;  // To directories.
   Spool spool_;
   Losses losses_;
   std::set<Place> saving_;

@@ -1,4 +1,4 @@
-// The program keeps the "C" locale, in which libarchive passes names through as bytes.
+// Names are bytes. The program keeps the "C" locale, in which libarchive reads them as they stand.
 #include "cli/tar.h"
 
 #include <archive.h>
@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <clocale>
 #include <cstring>
 #include <utility>
 
@@ -22,6 +24,7 @@ using Type = TarEntry::Type;
 
 constexpr char kSealedAttribute[] = "user.wick.sealed";
 constexpr char kTimeAttribute[] = "user.wick.nanoseconds";
+constexpr char kLinkAttribute[] = "user.wick.link";
 constexpr int kBufferSize = 1 << 20;
 constexpr int kTarBlock = 512;
 
@@ -62,6 +65,20 @@ std::optional<std::string_view> attribute(archive_entry* entry, std::string_view
 
 bool is_sealed(archive_entry* entry) { return attribute(entry, kSealedAttribute).has_value(); }
 
+// Letters that it does not know give no rights.
+std::optional<Rights> link_rights_of(archive_entry* entry) {
+  return attribute(entry, kLinkAttribute).transform([](std::string_view letters) {
+    return parse_rights(letters).value_or(0);
+  });
+}
+
+bool has_foreign_attributes(archive_entry* entry) {
+  const auto own =
+      std::ranges::count_if(std::array<const char*, 3>{kSealedAttribute, kTimeAttribute, kLinkAttribute},
+                            [&](const char* name) { return attribute(entry, name).has_value(); });
+  return archive_entry_xattr_count(entry) > own || archive_entry_acl_types(entry) != 0;
+}
+
 // An export gives every entry the ids 0 and no names.
 bool has_other_owner(archive_entry* entry) {
   const char* name = archive_entry_uname(entry);
@@ -98,6 +115,23 @@ Duration time_of(archive_entry* entry) {
   return whole < 0s ? whole - fraction : whole + fraction;
 }
 
+// libarchive marks an entry as `hdrcharset=BINARY` if a name in it is no text of the locale, and warns. GNU
+// tar then warns too, so all that is UTF-8 goes unmarked.
+bool write_header(archive* writer, archive_entry* header, const TarEntry& entry) {
+  // It would join two such surrogates into one character, unless something else needs the mark.
+  const auto is_surrogate = [](char first, char second) {
+    return first == '\xed' && (second & 0xe0) == 0xa0;
+  };
+  if (const std::string names = entry.path + entry.link;
+      std::ranges::adjacent_find(names, is_surrogate) != names.end())
+    archive_entry_copy_gname(header, "\xff");
+  static const locale_t kUtf8 = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const locale_t before = uselocale(kUtf8);
+  const int status = archive_write_header(writer, header);
+  uselocale(before);
+  return status == ARCHIVE_OK || status == ARCHIVE_WARN;
+}
+
 std::string text_or_empty(const char* text) { return text != nullptr ? text : ""; }
 
 }  // namespace
@@ -108,7 +142,7 @@ Result<TarWriter> TarWriter::open(int descriptor) {
     return archive_write_free(unfinished);
   });
   archive_write_set_format_pax(archive.get());
-  archive_write_set_options(archive.get(), "hdrcharset=BINARY,xattrheader=SCHILY");
+  archive_write_set_options(archive.get(), "xattrheader=SCHILY");
   archive_write_set_bytes_per_block(archive.get(), kBufferSize);
   archive_write_set_bytes_in_last_block(archive.get(), kTarBlock);
   auto output = std::make_unique<int>(descriptor);
@@ -131,13 +165,32 @@ Result<void> TarWriter::begin(const TarEntry& entry) {
   if (entry.type == Type::symlink) archive_entry_copy_symlink(header.get(), entry.link.c_str());
   if (entry.type == Type::hard_link) archive_entry_copy_hardlink(header.get(), entry.link.c_str());
   if (entry.sealed) archive_entry_xattr_add_entry(header.get(), kSealedAttribute, "1", 1);
-  if (archive_write_header(archive_.get(), header.get()) != ARCHIVE_OK) return cannot_write(archive_);
+  if (entry.link_rights) {
+    const std::string letters = rights_text(*entry.link_rights);
+    archive_entry_xattr_add_entry(header.get(), kLinkAttribute, letters.data(), letters.size());
+  }
+  if (entry.data) {
+    const auto add = [&](uint64_t offset, uint64_t size) {
+      archive_entry_sparse_add_entry(header.get(), static_cast<int64_t>(offset), static_cast<int64_t>(size));
+    };
+    for (const auto& [offset, size] : *entry.data) add(offset, size);
+    if (entry.data->empty()) add(entry.size, 0);
+  }
+  if (!write_header(archive_.get(), header.get(), entry)) return cannot_write(archive_);
   return {};
 }
 
 Result<void> TarWriter::write(std::string_view bytes) {
   if (archive_write_data(archive_.get(), bytes.data(), bytes.size()) != std::ssize(bytes))
     return cannot_write(archive_);
+  return {};
+}
+
+// libarchive must be given a hole's bytes, but does not look at them.
+Result<void> TarWriter::skip(uint64_t size) {
+  static const std::string zeros(kBufferSize, '\0');
+  for (; size > 0; size -= std::min<uint64_t>(size, zeros.size()))
+    WICK_TRY(write(std::string_view(zeros).substr(0, size)));
   return {};
 }
 
@@ -198,10 +251,10 @@ Result<std::optional<TarEntry>> TarReader::next() {
       time_of(header).count(),
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
       is_sealed(header),
+      link_rights_of(header),
+      std::nullopt,
       has_other_owner(header),
-      archive_entry_xattr_count(header) >
-              (is_sealed(header) ? 1 : 0) + (attribute(header, kTimeAttribute) ? 1 : 0) ||
-          archive_entry_acl_types(header) != 0};
+      has_foreign_attributes(header)};
 }
 
 Result<std::optional<TarReader::Block>> TarReader::read() {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "wick/capability.h"
 #include "wick/error.h"
 
 struct archive;
@@ -17,6 +18,10 @@ namespace wick::cli {
 
 struct TarEntry {
   enum class Type : uint8_t { file, directory, symlink, hard_link, special };
+  struct Range {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
 
   std::string path;
   Type type = Type::file;
@@ -25,6 +30,11 @@ struct TarEntry {
   int64_t modified = 0;   // Nanoseconds since 1970.
   std::string link = {};  // What either kind of link points to.
   bool sealed = false;    // Travels as the extended attribute user.wick.sealed.
+  // For a name that `wick ln` or `wick seal` has made. To other programs it is a hard link if it shares a
+  // file, and a relative symlink if it leads to a directory. The letters travel as user.wick.link.
+  std::optional<Rights> link_rights = std::nullopt;
+  // Only written. If a file has holes, these are the ranges between them, in order, and may be none.
+  std::optional<std::vector<Range>> data = std::nullopt;
   // These two are only read.
   bool has_other_owner = false;          // Another than this user and group, if the archive names any.
   bool has_extended_attributes = false;  // Or an ACL.
@@ -39,6 +49,8 @@ class TarWriter {
 
   Result<void> begin(const TarEntry& entry);
   Result<void> write(std::string_view bytes);
+  // Passes over so many bytes of a hole.
+  Result<void> skip(uint64_t size);
   // Without it the stream has no end mark, so no reader takes it for whole.
   Result<void> finish();
 

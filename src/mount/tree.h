@@ -12,6 +12,7 @@
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
+#include "mount/fuse/makers.h"
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/retries.h"
@@ -40,6 +41,7 @@ struct Tree {
   std::string device;  // MAJOR:MINOR, unless it is a job's.
   Processes processes;
   Inodes inodes;
+  Makers makers{processes, inodes};
   KernelCache kernel_cache;
   KernelTurns kernel_turns;
   Client client;

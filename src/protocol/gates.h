@@ -49,6 +49,8 @@ enum class Gate : ProtocolVersion {
   fenced_instances = 6,
   // The run group lists failed jobs by the time of their end.
   listed_failures = 6,
+  // Directory format 5: entries and history say who made each change, and a removed user's name is kept.
+  authors = 6,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

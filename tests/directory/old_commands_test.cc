@@ -1,5 +1,6 @@
 // After an upgrade, each member replays a different part of the old log. If a command wrote other bytes than
 // it first did, their digests would differ at the next change of that record.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "directory/name_space.h"
@@ -9,6 +10,7 @@
 namespace wick::test {
 namespace {
 
+using testing::ElementsAre;
 using testing::EndsWith;
 
 // Commits the step with which 0.2.0 revoked a path's object, and gives what is then stored under `key`.
@@ -41,6 +43,54 @@ TEST(OldCommands, ARevocationWritesTheBytesThatItDid) {
     EXPECT_THAT(revoke_in_format_3(cluster, folder, directory::key::directory(folder.object)),
                 EndsWith("\x80\x05\x01"));
     EXPECT_THAT(revoke_in_format_3(cluster, file, files::record_key(file.object)), EndsWith("\x48\x01"));
+  });
+}
+
+// Commits each way in which a version can end, and describes the history that this leaves.
+std::vector<std::string> change_in_format(SimCluster& cluster, const Capability& folder, uint32_t format) {
+  std::vector<std::string> records;
+  const std::string leader = cluster.leader(group_holding(folder));
+  cluster.on(leader, [&](Client&) {
+    Group& group = cluster.server(leader)->context().replicas.group(group_holding(folder));
+    stored::DirectoryCommand command;
+    command.set_format(format);
+    const auto add = [&](const std::string& name) -> stored::Step& {
+      stored::Step& step = *command.mutable_perform()->add_steps();
+      step.set_object(folder.object);
+      step.set_name(name);
+      return step;
+    };
+    for (const char* name : {"moved", "replaced", "replaced", "removed"})
+      add(name).mutable_put()->mutable_entry()->set_kind(static_cast<uint32_t>(EntryKind::symlink));
+    add("replaced").mutable_put()->set_set_attributes(true);
+    add("moved").mutable_remove()->set_moves(true);
+    add("removed").mutable_remove();
+    must(group.commit(MachineId::directory, command.SerializeAsString(), {}));
+    must(group.read([&](View& view) -> Result<void> {
+      const std::string prefix = directory::key::history_of(folder.object, {});
+      view.scan(prefix, prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+        const auto past = parse_record<stored::PastEntry>(value);
+        const uint64_t version = directory::key::version_in_history(key);
+        records.push_back(fmt::format("{} {} {}", directory::key::name_in_history(key),
+                                      past.has_entry() ? "entry" : "event",
+                                      past.ended_at() == 0        ? "unknown"
+                                      : past.ended_at() > version ? "later"
+                                                                  : "at once"));
+        return true;
+      });
+      return {};
+    }));
+  });
+  return records;
+}
+
+TEST(OldCommands, OnlyFormat5RecordsEventsAndEnds) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    EXPECT_THAT(change_in_format(cluster, names.make("/old"), 4),
+                ElementsAre("removed entry unknown", "replaced entry unknown"));
+    EXPECT_THAT(change_in_format(cluster, names.make("/new"), 5),
+                ElementsAre("moved event later", "removed entry later", "replaced entry later",
+                            "replaced event later"));
   });
 }
 

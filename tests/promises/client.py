@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import load_archive
+import load_authors
 import load_desk
 import load_drafts
 import load_habits
@@ -103,6 +104,7 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "leavers": lambda: load_users.leavers(log, Python(node), other_node, folder),
         "tenants": lambda: load_users.tenants(log, node),
         "custody": lambda: load_users.custody(log, Python(node), Python(other_node)),
+        "authors": lambda: load_authors.authors(log, node, other_node),
         "seats": lambda: load_steering.seats(log, Python(node)),
         "counter": lambda: load_steering.counter(log, Python(node)),
         "dependants": lambda: load_steering.dependants(log, Python(node)),

@@ -1,10 +1,14 @@
 """What administrators and wranglers are promised: users, shares, limits, services, dependants and disks."""
 
 import itertools
+import re
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import Any
 
 from record import Event, only
+
+SURELY_KEPT_SECONDS = 15  # The retention is 20 s.
 
 
 def users(events: list[Event]) -> Iterator[str]:
@@ -20,6 +24,23 @@ def users(events: list[Event]) -> Iterator[str]:
                 if "shown" in job and job["shown"] != job["expected"])
     yield from (f"a job opened a file that had been revoked: {job}" for job in only(events, "borrower")
                 if job.get("bytes"))
+
+
+def is_author(shown: list[Any], expected: list[Any]) -> bool:
+    """An account shows as its number while the locate group is away, and a distant desk as its address."""
+    user, node, job = (str(each) for each in shown)
+    return ((user == expected[0] or user.startswith("#")) and job == str(expected[2])
+            and (node == expected[1] or (expected[2] is None and bool(re.fullmatch(r"[\d.]+", node)))))
+
+
+def authors(events: list[Event]) -> Iterator[str]:
+    for look in (look for look in only(events, "authors") if "shown" in look):
+        expected = {ending: pair for ending, *pair in look["expected"]}
+        if any(ending not in expected or not all(map(is_author, pair, expected[ending]))
+               for ending, *pair in look["shown"]):
+            yield f"the history names the wrong author: {look}"
+        if look["seconds"] < SURELY_KEPT_SECONDS and [line[0] for line in look["shown"]] != list(expected):
+            yield f"the history lacks a change: {look}"
 
 
 def steering(events: list[Event]) -> Iterator[str]:

@@ -8,7 +8,7 @@ from typing import Any
 ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger",
                  "pool-turns", "pool-rows", "pool-deaths", "stepper", "declarer", "leaver", "tenant",
                  "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts", "tiler",
-                 "toolchain", "habits"}
+                 "toolchain", "habits", "authors"}
 ANY_PROCESSOR = ""  # Of a task that waits for one, or whose own cannot be told.
 Places = Callable[[], list[str]]
 

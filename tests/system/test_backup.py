@@ -215,11 +215,15 @@ class Backup(ClusterTest):
 
     def test_what_a_stream_cannot_hold_is_reported(self) -> None:
         self.cluster.run("mkdir", "-p", "/loop/inner")
+        job = self.cluster.text("submit", "--paused", "--", "true")
+        self.cluster.run("ln", job, "/loop/inner/job")
         self.cluster.run("ln", "/loop", "/loop/inner/up")
         done = self.cluster.run("export", "/loop", status=1)
-        self.assertIn(b"./inner/up links to a directory above it", done.stderr)
+        self.assertIn(b"./inner/job is not a file", done.stderr)
+        self.assertNotIn(job.split(":")[-1].encode(), done.stdout)
         with tarfile.open(fileobj=io.BytesIO(done.stdout)) as tar:
-            self.assertEqual(tar.getnames(), [".", "./inner"])
+            self.assertEqual(tar.getnames(), [".", "./inner", "./inner/up"])
+            self.assertEqual(tar.getmember("./inner/up").linkname, "..")
 
     def test_dead_links_do_not_keep_the_rest_of_a_tree_from_being_copied(self) -> None:
         wick = self.cluster

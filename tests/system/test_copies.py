@@ -34,7 +34,7 @@ class Copies(MountTest):
         self.cluster.run("ln", f"{self.name}/shot/sub", f"{self.name}/shot/linked")
         archive = self.cluster.run("export", f"{self.name}/shot").stdout
         counts = "stat -c %h a b sub/c copy s t linked/c; cat b sub/c linked/c t"
-        wanted = "3 3 3 1 2 2 1 x x x x".split()
+        wanted = "3 3 3 1 2 2 3 x x x x".split()
         for _ in range(2):
             self.assertEqual(self.cluster.run("import", "-", f"{self.name}/back", input=archive).stderr, b"")
             self.assertEqual(shell(counts, self.b / "back").split(), wanted)

@@ -52,7 +52,7 @@ class LostAttempts(MountTest):
                 shell("echo only > d0/in", self.a)
                 self.job(script, *(f"--output={path}" for path in outputs))
                 self.job("touch stamp; exit 1", "--frames=1-64", status=1)
-                self.cluster.run("restore", "-r", f"{self.name}/d0")
+                self.assertIn("nothing was restored", self.cluster.error("restore", "-r", f"{self.name}/d0"))
                 self.assertFalse((self.b / "d0/in").exists())
 
     def test_each_file_of_a_queue_is_taken_by_one_task(self):

@@ -95,6 +95,10 @@ class NameCommands(ClusterTest):
             self.assertIn("your own login", wick.error("cap", "revoke", root))
         wick.error("cap", "restrict", "/assets", "x", status=2)
 
+    def assert_restores_nothing(self, *words: str) -> None:
+        done = self.cluster.run("--json", "restore", "-r", *words, status=1)
+        self.assertIn(b"nothing was restored", done.stdout)
+
     def test_restoring_a_tree_tells_of_a_directory_whose_name_has_been_taken(self) -> None:
         wick = self.cluster
         wick.run("mkdir", "-p", "/remade/out")
@@ -104,16 +108,16 @@ class NameCommands(ClusterTest):
         for top in ("/remade", "/remade/out"):
             said = wick.run("restore", "-r", top, status=1).stderr
             self.assertIn(b"out has taken the name of a removed directory", said)
-            wick.run("restore", "-r", "--within", "0s", top)
+            self.assert_restores_nothing("--within", "0s", top)
         for top in ("/remade", "/remade/out"):
             wick.run("mv", "/remade/out", f"/remade/new{len(top)}")
             self.assertEqual(wick.json("restore", "-r", top), {"restored": 2})
             self.assertEqual(wick.text("cat", "/remade/out/frame"), "pixels")
-            self.assertEqual(wick.json("restore", "-r", top), {"restored": 0})
+            self.assert_restores_nothing(top)
             wick.run("rm", "-r", "/remade/out")
             wick.run("mkdir", "/remade/out")
         wick.run("seal", "/remade", "/remade-v1")
-        self.assertEqual(wick.json("restore", "-r", "/remade-v1/out"), {"restored": 0})
+        self.assert_restores_nothing("/remade-v1/out")
 
     def test_so_it_does_of_a_sealed_one(self) -> None:
         wick = self.cluster
@@ -128,10 +132,10 @@ class NameCommands(ClusterTest):
         wick.run("mv", "/published/v1", "/published/newcomer")
         self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 1})
         self.assertEqual(wick.text("cat", "/published/v1/frame"), "pixels")
-        self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 0})
+        self.assert_restores_nothing("/published")
         wick.run("mv", "/published/v1", "/published/v0")
         wick.run("mkdir", "/published/v1")
-        self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 0})
+        self.assert_restores_nothing("/published")
 
     def test_restoring_a_tree_skips_the_copy_of_a_failed_seal(self) -> None:
         wick = self.cluster

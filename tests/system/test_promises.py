@@ -215,6 +215,17 @@ class Doctored(DoctoredTest):
                    ("an owner lost", 2, {"intact": False}), ("still held", 3, {"outcome": "ok"}),
                    ("its own user's", 4, {"shown": ["a", "b"]}), ("revoked", 5, {"bytes": 1}))
 
+    def test_authors(self) -> None:
+        ada, task = ["ada", "w0", None], ["ada", "p1", 7]
+        lines = [["replaced", ada, task], ["moved", task, ada]]
+        self.check(judge.authors,
+                   [{"op": "authors", "expected": lines, "shown": lines, "seconds": 1},
+                    {"op": "authors", "expected": lines, "seconds": 30,
+                     "shown": [["moved", task, ["#4", "10.0.0.1", None]]]}],
+                   *(("wrong author", 0, {"shown": [["replaced", ada, wrong], lines[1]]})
+                     for wrong in (["bob", "p1", 7], ["ada", "p0", 7], ["ada", "p1", None], [None] * 3)),
+                   ("lacks a change", 1, {"seconds": 1}))
+
     def test_steering(self) -> None:
         self.check(judge.steering,
                    [{"op": "seats", "held": 2, "units": 2}, {"op": "dependants", "runs": 0, "expected": 0},

@@ -126,7 +126,8 @@ class Walks(ClusterTest):
             self.w.change(folder, {"a": last, "b": last})
             last = folder
         self.w.save("/v30/work", b"kept")
-        self.assertIn("./work", names_in(self.cluster.run("export", "/v30", status=1, seconds=60).stdout))
+        names = names_in(self.cluster.run("export", "/v30", seconds=60).stdout)
+        self.assertEqual((names[-1], len(names)), ("./work", 62))
         self.cluster.run("get", "-r", "/v30", "multiplied", status=1, seconds=60)
         self.assertEqual((self.cluster.scratch / "multiplied/work").read_bytes(), b"kept")
 

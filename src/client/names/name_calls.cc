@@ -163,6 +163,8 @@ proto::ChangeOrigin origin_of(const Client& client) {
   origin.set_account(sequence_of(client.login.file_pass.object));
   if (client.login.fence) *origin.mutable_fence() = to_wire(*client.login.fence);
   InstanceFences::of(client).put_in(origin);
+  origin.set_processor(client.login.processor);
+  origin.set_job(client.login.job);
   origin.set_claimant(claimant_of(client));
   return origin;
 }

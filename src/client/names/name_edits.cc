@@ -75,6 +75,7 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
   }
   edit.set_is_output(options.is_output);
   edit.set_renamed(options.renamed);
+  edit.set_tidies(options.tidies);
   if (options.way_back) write_way_back(*options.way_back, *edit.mutable_way_back());
   edit.set_builds_on(options.builds_on);
   for (const MoveId& move : options.settles) {

@@ -22,8 +22,11 @@ Result<PastVersion> latest_version(const Client& client, const Capability& direc
                                    const std::string& name) {
   std::optional<PastVersion> last;
   std::optional<PastVersion> finished;
-  WICK_TRY(each_version(client, directory, name, [&](PastVersion past) {
-    if (last && !hides(past, *last)) return Result<void>();
+  proto::HistoryRequest request;
+  request.set_name(name);
+  request.set_with_events(true);
+  WICK_TRY(each_version(client, directory, std::move(request), [&](PastVersion past) {
+    if (!past.is_version() || (last && !hides(past, *last))) return Result<void>();
     if (!past.unfinished) finished = past;
     last = std::move(past);
     return Result<void>();
@@ -62,14 +65,49 @@ Result<void> forget_below(const Client& client, TreeWalk& walk, TreeProgress& pr
 
 }  // namespace
 
-Result<std::vector<PastEntry>> Names::history(const Target& target) {
+Result<std::vector<PastEntry>> Names::history(const Target& target, HistoryScope scope) {
   const Capability directory = WICK_TRY(name_calls::resolve_parent(client_, target));
-  std::vector<PastEntry> versions;
-  WICK_TRY(each_version(client_, directory, target.names.back(), [&](PastEntry past) {
-    versions.push_back(std::move(past));
-    return Result<void>();
-  }));
+  const bool wants_all = scope == HistoryScope::all;
+  proto::HistoryRequest request;
+  request.set_name(target.names.back());
+  request.set_with_events(scope != HistoryScope::kept);
+  request.set_with_authors(scope != HistoryScope::kept);
+  request.set_with_revocation(wants_all);
+  std::vector<PastVersion> found;
+  proto::HistoryReply rest =
+      WICK_TRY(each_version(client_, directory, std::move(request), [&](PastVersion past) {
+        if (wants_all || past.is_version()) found.push_back(std::move(past));
+        return Result<void>();
+      }));
+  if (wants_all) std::ranges::stable_sort(found, {}, &PastVersion::ended_at);
+  std::vector<PastEntry> versions(found.begin(), found.end());
+  if (!rest.has_revocation()) return versions;
+  const proto::Revocation& revocation = rest.revocation();
+  versions.push_back(
+      {.entry = WICK_TRY(name_calls::entry_from(std::move(*rest.mutable_present()->mutable_entry()))),
+       .ended = revocation.wall_time(),
+       .event = revocation.destroyed() ? NameEvent::destroyed : NameEvent::revoked,
+       .by = author_from(rest.present().by()),
+       .ended_by = author_from(revocation.by())});
   return versions;
+}
+
+Result<Author> Names::author(const Target& target, uint64_t version) {
+  if (target.names.empty() || version == 0) return Author();
+  const Capability directory = WICK_TRY(name_calls::resolve_parent(client_, target));
+  proto::HistoryRequest request;
+  request.set_name(target.names.back());
+  request.set_after_name(target.names.back());
+  request.set_after_version(version - 1);
+  request.set_with_events(true);
+  request.set_with_authors(true);
+  Author author;
+  const proto::HistoryReply rest =
+      WICK_TRY(each_version(client_, directory, std::move(request), [&](PastVersion past) {
+        if (past.entry.version == version) author = std::move(past.by);
+        return Result<void>();
+      }));
+  return rest.present().entry().version() == version ? author_from(rest.present().by()) : author;
 }
 
 Result<Entry> Names::restore(const Target& target, std::optional<uint64_t> version) {
@@ -100,8 +138,8 @@ Result<void> Names::forget(const Target& target, bool below) {
 Result<uint64_t> Names::restore_tree(const Target& target, int64_t since) {
   int64_t within = 0;
   if (since == 0 || __builtin_sub_overflow(client_.session.loop().wall_time(), since, &within))
-    return trees::restore(client_, target, std::nullopt);
-  return trees::restore(client_, target, Duration(within));
+    return WICK_TRY(trees::restore(client_, target, std::nullopt)).names;
+  return WICK_TRY(trees::restore(client_, target, Duration(within))).names;
 }
 
 }  // namespace wick

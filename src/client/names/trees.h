@@ -7,10 +7,21 @@
 namespace wick::trees {
 
 Result<void> remove(const Client& client, const Target& target, TreeProgress::Report report = {});
-// Only what was removed `within` this time, by the servers' clocks. `remark` hears of the removed files that
-// stay in the history because their names are in use.
-Result<uint64_t> restore(const Client& client, const Target& target, std::optional<Duration> within,
-                         TreeProgress::Report report = {}, const TreeProgress::Report& remark = {});
+// What `restore` leaves unless it is asked.
+struct AlsoRestore {
+  bool tidied = false;       // Names that were removed by the processes that made them.
+  bool overwritten = false;  // Each file gets the first version that it has lost `within` the time.
+};
+struct Restored {
+  uint64_t names = 0;
+  uint64_t tidied_left = 0;
+  uint64_t overwritten_left = 0;
+};
+// Only what was removed `within` this time, by the servers' clocks. `remark` hears of what stays in the
+// history.
+Result<Restored> restore(const Client& client, const Target& target, std::optional<Duration> within,
+                         TreeProgress::Report report = {}, const TreeProgress::Report& remark = {},
+                         AlsoRestore also = {});
 Result<void> forget(const Client& client, const Target& target, TreeProgress::Report report = {});
 // If `wait_for_stop` returns first, it removes the unfinished copy and fails.
 Result<Entry> seal(const Client& client, const Target& tree, const Target& copy,

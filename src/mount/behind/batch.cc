@@ -32,6 +32,7 @@ void add_edit(const Client& client, const BatchCall::Place& place, const ChangeF
     edit.options.if_version.reset();
     edit.options.rewrite.reset();
   }
+  edit.options.tidies |= fate == Fate::removed && save->is_tidied;
   edit.options.renamed |= fate == Fate::renamed;
   proto::NameEdit& written = *wire.mutable_changes()->add_edits();
   const size_t bulk_before = call.bulk.size();

@@ -25,6 +25,7 @@ struct Batch {
     std::string other_name = {};
     bool is_emptied = false;  // The draft that continues it has none of its bytes.
     Fate fate = Fate::stays;
+    bool is_tidied = false;  // See fuse/makers.h.
   };
   struct MakeDirectory {
     ClaimedRef directory;

@@ -166,7 +166,9 @@ bool Behind::remove_guessed(const Place& place) {
   const ClaimedNameRef guess = guess_for(place, Habits::Write::REPLACES);
   if (!guess || !guess->entry || guess->entry->links > 1) return false;
   tree_.claimed_names.take(directory_of(place), place.name, std::nullopt);
-  queue_.add_under_name(place, guess, {NameChange{place.name, Removal::not_directory}});
+  queue_.add_under_name(
+      place, guess,
+      {NameChange{place.name, Removal::not_directory, {.tidies = tree_.makers.is_tidying(place)}}});
   tree_.inodes.note_own_change(*place.parent, tree_.committer.wall_time());
   return true;
 }
@@ -204,7 +206,8 @@ bool Behind::remove(const Place& place, Removal removal) {
     child->last_batch = parent->last_batch;
     if (child->spares->source.lock() == child) child->spares->capabilities.clear();
   }
-  queue_.add(place, parent, {NameChange{place.name, removal}}, kClaimedDelay);
+  queue_.add(place, parent, {NameChange{place.name, removal, {.tidies = tree_.makers.is_tidying(place)}}},
+             kClaimedDelay);
   return true;
 }
 

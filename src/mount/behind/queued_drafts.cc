@@ -204,6 +204,7 @@ void QueuedDrafts::let_pass(const Place& place, Batch::Save::Fate fate) {
   Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
   Batch::Save& save = save_at(place);
   save.fate = fate;
+  save.is_tidied = tree_.makers.is_tidying(place);
   save.inode->writing->continued_by.reset();
   part.passing.emplace_back(place.name, std::move(part.changes.extract(place.name).mapped()));
   ++tree_.loop.counter("mount_passing_files_total");

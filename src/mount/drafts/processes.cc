@@ -32,6 +32,7 @@ class StatColumns {
   // This is also 0 if Linux hides the process's exit code from the mount.
   int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
   Duration run_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * (at(14) + at(15)); }
+  Duration start_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * at(22); }
 
  private:
   uint64_t at(size_t place) const {
@@ -93,6 +94,10 @@ Closer Processes::closer(pid_t thread) const {
 bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read(process, "status")); }
 
 bool Processes::may_inspect(pid_t thread) const { return folder_->may_inspect(thread); }
+
+Duration Processes::started_after_boot(pid_t process) const {
+  return StatColumns(folder_->read(process, "stat")).start_time();
+}
 
 bool Processes::is_named(pid_t thread, std::string_view program) const {
   return folder_->read(thread, "status").starts_with(fmt::format("Name:\t{}\n", program));

@@ -46,6 +46,8 @@ class Processes {
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
   bool may_inspect(pid_t thread) const;
+  // Rounded down. One of its threads must be waiting for the mount.
+  Duration started_after_boot(pid_t process) const;
   bool is_named(pid_t thread, std::string_view program) const;
   // Whether it is a `cp`, `mv` or `install` that would have overwritten its target, had it found one. It must
   // be waiting for the mount.

@@ -91,8 +91,8 @@ std::vector<InodeRef> Settlement::empty_removed_journals() {
 void Settlement::remove_emptied(const Inode& journal) {
   const Result<std::optional<Entry>> current = tree_.committer.current(journal.target());
   if (current && *current && (*current)->serial == journal.serial && (*current)->size == 0)
-    std::ignore =
-        tree_.committer.change(journal.target(), Removal::not_directory, {.if_version = (*current)->version});
+    std::ignore = tree_.committer.change(journal.target(), Removal::not_directory,
+                                         {.if_version = (*current)->version, .tidies = true});
 }
 
 Result<void> Settlement::publish_held() {

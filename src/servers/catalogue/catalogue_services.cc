@@ -1,10 +1,12 @@
 #include "servers/catalogue/catalogue_services.h"
 
+#include "protocol/gates.h"
 #include "protocol/safety_times.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/placer.h"
 #include "servers/catalogue/third_copies.h"
+#include "servers/common/authors.h"
 #include "servers/common/pass_check.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
@@ -14,6 +16,13 @@ namespace {
 
 constexpr size_t kCopiesPerPage = 256;
 constexpr int kHoldsPerTurn = 256;
+
+proto::CatalogueCommand command_by(const Call& call, const Group& group) {
+  proto::CatalogueCommand command;
+  if (auto author = author_of(call); author && is_open(Gate::authors, group.version()))
+    *command.mutable_by() = *std::move(author);
+  return command;
+}
 
 proto::FileAtGeneration subject_of(const Call& call) {
   proto::FileAtGeneration subject;
@@ -65,14 +74,14 @@ Result<proto::Info> FileObjects::info(Call& call) {
 }
 
 Result<proto::Granted> FileObjects::revoke(Call& call) {
-  proto::CatalogueCommand command;
+  proto::CatalogueCommand command = command_by(call, group_);
   *command.mutable_revoke() = subject_of(call);
   command.mutable_revoke()->set_skipped(WICK_TRY(skipped_numbers(group_)));
   return commit_to_catalogue<proto::Granted>(group_, command, &call);
 }
 
 Result<proto::Nothing> FileObjects::destroy(Call& call) {
-  proto::CatalogueCommand command;
+  proto::CatalogueCommand command = command_by(call, group_);
   *command.mutable_destroy() = subject_of(call);
   return commit_to_catalogue(group_, command, &call);
 }

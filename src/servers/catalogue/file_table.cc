@@ -9,6 +9,7 @@
 #include "servers/catalogue/reclaimer.h"
 #include "servers/catalogue/recount.h"
 #include "servers/catalogue/salvage.h"
+#include "servers/common/authors.h"
 #include "servers/common/first_generation.h"
 
 namespace wick::files {
@@ -309,12 +310,16 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
   switch (command.command_case()) {
     case Command::kCreate:
       return describe(WICK_TRY(create(transaction, command.create(), std::nullopt))).SerializeAsString();
-    case Command::kRevoke:
-      return revoke(transaction, command.revoke());
+    case Command::kRevoke: {
+      std::string reply = WICK_TRY(revoke(transaction, command.revoke()));
+      if (command.has_by()) record_revocation(transaction, command.revoke().file(), command.by(), false);
+      return reply;
+    }
     case Command::kDestroy:
       transaction.observe({command.destroy().file()});
       remove_file(transaction, command.destroy().file(), WICK_TRY(record_at(transaction, command.destroy())));
       transaction.invalidate({command.destroy().file()});
+      if (command.has_by()) record_revocation(transaction, command.destroy().file(), command.by(), true);
       return "";
     case Command::kDropReference:
       drop_reference(transaction, command.drop_reference().file(), reference_in(command.drop_reference()));

@@ -6,7 +6,9 @@
 #include "protocol/gates.h"
 #include "protocol/revoked_lock.h"
 #include "replica/leases/lease_table.h"
+#include "servers/common/authors.h"
 #include "servers/directory/claims/closed_edits.h"
+#include "servers/directory/entries.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -27,8 +29,11 @@ stored::PartId part_id(uint64_t transaction, size_t part) {
   return id;
 }
 
-void note_origin(stored::Step& step, const proto::ChangeOrigin& origin) {
+void note_origin(stored::Step& step, const proto::ChangeOrigin& origin,
+                 const std::optional<proto::Author>& author) {
   step.set_claimant(origin.claimant());
+  if (author && (step.has_put() || step.has_remove() || step.has_revoke() || step.has_destroy()))
+    *step.mutable_by() = *author;
   if (step.remove().has_moved()) *step.mutable_remove()->mutable_moved()->mutable_fence() = origin.fence();
   if (!step.has_put() || origin.command() == 0) return;
   step.mutable_put()->set_command(origin.command());
@@ -92,9 +97,10 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   const auto is_part = [&](const stored::Step& step) {
     return step.has_serialise() || group_of(step.object()) != names_.id();
   };
+  const std::optional<proto::Author> author = author_of(call, origin);
   std::vector<size_t> parts;
   for (size_t index = 0; index < plan.steps.size(); ++index) {
-    note_origin(plan.steps[index], origin);
+    note_origin(plan.steps[index], origin, author);
     if (is_part(plan.steps[index])) {
       parts.push_back(index);
     } else {
@@ -193,6 +199,8 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
     *request.mutable_origin() = origin;
     *request.mutable_part()->mutable_id() = part_id(transaction.id(), part);
     *request.mutable_part()->mutable_step() = step;
+    if (!is_open(Gate::authors, names_.group().version()))
+      fit_to_format_4(*request.mutable_part()->mutable_step());
     request.mutable_part()->set_coordinator(names_.id());
     const auto reply = WICK_TRY(names_.ask(group_of(step.object()), &DirectoryPeersStub::prepare, request));
     if (reply.ticket() == 0) return held_up();

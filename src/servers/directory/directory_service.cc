@@ -14,6 +14,7 @@
 #include "servers/directory/appends.h"
 #include "servers/directory/audit.h"
 #include "servers/directory/claims/batch_planner.h"
+#include "servers/directory/history.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
@@ -40,13 +41,6 @@ Plan whole_directory_plan(const Call& call) {
   plan.add(call.object()).set_generation(call.generation);
   plan.reply.emplace();
   return plan;
-}
-
-// A held name may have a version that is about to enter its history.
-Result<stored::Directory> open_history(View& view, const Call& call, std::string_view name) {
-  stored::Directory directory = WICK_TRY(load_directory(view, call.object(), call.generation));
-  if (name.empty() ? !directory.held().empty() : is_held(directory, name)) return held_up();
-  return directory;
 }
 
 void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_t generation, Rights rights,
@@ -193,38 +187,7 @@ Result<proto::CensusReply> DirectoryService::census(Call& /*call*/, const proto:
 }
 
 Result<proto::HistoryReply> DirectoryService::history(Call& call, const proto::HistoryRequest& request) {
-  const std::string& name = request.name();
-  const std::string prefix = key::history_of(call.object(), name);
-  const std::string begin =
-      std::max(prefix, key::history(call.object(), request.after_name(), request.after_version()) + '\0');
-  stored::Directory directory;
-  Duration log_time{};
-  const auto open = [&](View& view) -> Result<void> {
-    directory = WICK_TRY(open_history(view, call, name));
-    view.observe({call.object(), name});
-    log_time = view.time();
-    return {};
-  };
-  proto::HistoryReply reply;
-  const auto add = [&](std::string_view key, std::string_view value) {
-    const auto past = parse_record<stored::PastEntry>(value);
-    if (past.forgotten() || key::name_in_history(key).empty()) return true;
-    auto& version = *reply.add_versions();
-    export_entry(names_.keys(), directory, call.capability.rights, key::name_in_history(key), past.entry(),
-                 *version.mutable_entry());
-    version.set_ended(past.wall_time());
-    // Log time stands still while the group is down, and a wall clock may have been set back.
-    version.set_age(
-        std::max(log_time.count() - past.log_time(), names_.loop().wall_time() - past.wall_time()));
-    version.set_sure_age(log_time.count() - past.log_time());
-    version.set_moved(past.narrowed());
-    version.set_removed(past.removed());
-    version.set_unfinished(past.unfinished());
-    reply.set_more(reply.versions_size() == kPageEntries);
-    return !reply.more();
-  };
-  WICK_TRY(names_.scan_in_turns(begin, prefix_end(prefix), open, add));
-  return reply;
+  return read_history(names_, call, request);
 }
 
 Result<proto::ForgetRequest> DirectoryService::mark_history(Call& call,

@@ -91,6 +91,9 @@ inline uint64_t directory_in(std::string_view key, GroupId group) {
   const uint64_t sequence = uint64_t{static_cast<uint8_t>(key[1])} << 32 | get_big_endian<uint32_t>(&key[2]);
   return object_number(group, ObjectKind::directory, sequence);
 }
+inline uint64_t version_in_history(std::string_view key) {
+  return get_big_endian<uint64_t>(&key[key.size() - sizeof(uint64_t)]);
+}
 inline std::string_view name_in_history(std::string_view key) {
   return key.substr(kPrefixSize, key.size() - kPrefixSize - 1 - sizeof(uint64_t));
 }

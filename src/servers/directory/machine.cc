@@ -107,8 +107,7 @@ Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryC
         expire(names_, transaction, key, command.format());
       break;
     case DirectoryCommand::kForgetVersions:
-      for (const std::string& key : command.forget_versions().keys())
-        mark_forgotten(names_, transaction, key);
+      forget_versions(names_, transaction, command.forget_versions(), command.format());
       return command.forget_versions().reply();
     case DirectoryCommand::kReleaseClaims:
       for (const uint64_t id : command.release_claims().ids()) release_claim(names_, transaction, id);

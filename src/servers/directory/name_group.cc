@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "protocol/gates.h"
 #include "replica/leases/lease_table.h"
+#include "servers/common/authors.h"
+#include "servers/directory/entries.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
@@ -29,6 +32,7 @@ Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const Co
       !command.perform().instances().empty())
     WICK_TRY(catalogue_.await_fences(id()));
   command.set_format(kFormat);
+  if (!is_open(Gate::authors, group_.version())) fit_to_format_4(command);
   command.set_is_after_recovery(context_.replicas.era() != 0);
   // The command is freed before the wait, while its memory is still in the CPU's cache.
   const std::string bytes = std::exchange(command, {}).SerializeAsString();
@@ -80,6 +84,8 @@ Result<proto::Inspection> NameGroup::inspect_here(View& view, const proto::Inspe
     *found.mutable_members() = WICK_TRY(first_members(view, request.link_set(), kMembersShown));
     return found;
   }
+  if (auto last = request.wants_revocation() ? last_revocation(view, object) : std::nullopt)
+    *found.mutable_revocation() = *std::move(last);
   if (wick::kind_of(object) == ObjectKind::file) {
     view.observe({object});
     const auto file = catalogue_.audit(view, object, {id(), request.reference()});

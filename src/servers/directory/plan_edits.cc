@@ -6,6 +6,7 @@
 #include "protocol/claim_limits.h"
 #include "protocol/gates.h"
 #include "servers/directory/floors.h"
+#include "servers/directory/history.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/moved_files.h"
 #include "servers/directory/planner.h"
@@ -164,7 +165,9 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
       if (!edit.save().then_unlink()) return take_claim(edit, stored::Claim::PENDING_VERSION);
       NameEdit unlink;
       unlink.set_name(edit.name());
-      add_step(unlink).mutable_remove()->set_renamed(edit.renamed());
+      Step::Remove& remove = *add_step(unlink).mutable_remove();
+      remove.set_renamed(edit.renamed());
+      remove.set_tidies(edit.tidies());
       return {};
     }
     case NameEdit::kPublish:
@@ -413,6 +416,7 @@ Result<void> Planner::unlink(const NameEdit& edit) {
   step.mutable_remove()->set_version_floor(floor.version);
   step.mutable_remove()->set_floor_is_whole(floor.is_whole);
   step.mutable_remove()->set_renamed(edit.renamed() && !is_directory);
+  step.mutable_remove()->set_tidies(edit.tidies());
   if (edit.has_way_back()) {
     stored::MovedFile& moved = *step.mutable_remove()->mutable_moved();
     *moved.mutable_way_back() = edit.way_back();
@@ -425,7 +429,14 @@ Result<void> Planner::restore(const NameEdit& edit) {
   const std::string key = key::history(call_.object(), edit.name(), edit.restore());
   const auto past = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::PastEntry> {
     auto found = get_record<stored::PastEntry>(view, key);
-    if (found && !found->forgotten()) return *std::move(found);
+    if (found && is_followed(view, key, names_.id(), *found)) {
+      // Its hard links have gone with it, and so have any copies of it in other groups.
+      *found->mutable_entry() = found->former();
+      found->mutable_entry()->clear_link();
+      found->mutable_entry()->clear_handover();
+      found->mutable_entry()->clear_outdated();
+    }
+    if (found && found->has_entry() && !found->forgotten()) return *std::move(found);
     return fail(Code::not_found, "the history of " + quoted_name(edit.name()) + " has no such version");
   }));
   const stored::Entry& entry = past.entry();

@@ -116,6 +116,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   if (request.has_changed()) put.mutable_put()->set_changed(request.changed());
   use_reservation(*put.mutable_put(), request.reservation());
   put.mutable_put()->set_version_floor(floor->version);
+  put.mutable_put()->set_moves_in(true);
   *put.mutable_put()->mutable_entry() =
       onto_own_home ? WICK_TRY(with_authority_of(names_, old.entry(), entry, claimant_)) : entry;
   if (onto_own_home) put.mutable_put()->set_amends(true);
@@ -128,6 +129,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   leaving.mutable_remove()->set_moves(!narrows && !onto_own_home);
   leaving.mutable_remove()->set_narrows(narrows);
   leaving.mutable_remove()->set_renamed(onto_own_home);
+  if (from.object == call_.object()) leaving.mutable_remove()->set_moved_to(request.name());
   stored::Entry& moved = *plan_.steps[arriving].mutable_put()->mutable_entry();
   if (!leaving.remove().moves() || !is_open(Gate::handovers, names_.group().version())) {
     moved.clear_handover();
@@ -196,6 +198,7 @@ Result<Plan> Planner::revoke_entry(const proto::RevokeEntryRequest& request) {
   entry.set_generation(next_generation(revoked, skipped));
   Step& update = add_name_step(plan_, call_.object(), found.generation(), request.name(), entry.version());
   update.mutable_put()->set_amends(true);
+  update.mutable_put()->set_revokes(true);
   *update.mutable_put()->mutable_entry() = entry;
   Step& revoke = plan_.add(entry.object());
   revoke.set_generation(revoked);

@@ -35,7 +35,9 @@ Result<void> Planner::add_sequel(const proto::NameEdit& naming) {
   stored::Step::Put& put = add_put(second, EntryKind::file);
   put.set_follows(true);
   if (sequel.kind() != Sequel::HARD_LINK) {
-    add_step(first).mutable_remove()->set_moves(true);
+    stored::Step::Remove& leaving = *add_step(first).mutable_remove();
+    leaving.set_moves(true);
+    leaving.set_moved_to(second_name);
     return {};
   }
   put.set_add_reference(true);

@@ -8,12 +8,11 @@
 #include <optional>
 
 #include "protocol/directory.pb.h"
+#include "servers/directory/entries.h"
 #include "servers/directory/name_group.h"
 #include "servers/directory/versions.h"
 
 namespace wick::directory {
-
-enum class Ending : uint8_t { replaced, removed, narrowed, forgotten, unfinished };
 
 class Steps {
  public:
@@ -83,18 +82,12 @@ class Steps {
   Transaction& transaction_;
   uint32_t format_;
   Versions versions_;
+  Entries entries_{transaction_, format_};
   uint64_t created_ = 0;
   uint64_t created_generation_ = 0;
   std::optional<stored::Entry> last_named_;  // If the last put has named a pending version.
   stored::Links ended_links_;
   proto::Changed reply_;
 };
-
-// Keeps an entry until the retention time has passed, unless it is forgotten.
-void record_history(Transaction& transaction, uint32_t format, uint64_t directory, std::string_view name,
-                    stored::Entry entry, Ending ending);
-// Marks the directory as removed, and records that in its history with no name. The caller stores it.
-void retire_directory(Transaction& transaction, uint32_t format, uint64_t object,
-                      stored::Directory& directory, Ending ending);
 
 }  // namespace wick::directory

@@ -4,15 +4,17 @@
 #include <vector>
 
 #include "protocol/gates.h"
+#include "servers/common/authors.h"
 #include "servers/common/shared_settings.h"
 #include "servers/directory/appends.h"
+#include "servers/directory/entries.h"
 #include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
-#include "servers/directory/steps.h"
+#include "servers/directory/versions.h"
 
 namespace wick::directory {
 namespace {
@@ -43,14 +45,14 @@ void dismantle_page(NameGroup& names, Transaction& transaction, uint64_t object,
         page.emplace_back(name, entry);
         return page.size() < kPageSize;
       });
+  Entries entries(transaction, format);
   for (const auto& [name, entry] : page) {
-    transaction.erase(key::entry(object, name));
-    record_history(transaction, format, object, name, entry, Ending::forgotten);
+    entries.write(object, name, nullptr, &entry, {Ending::forgotten});
     if (entry.has_link() && is_open(Gate::link_mending, transaction.version()))
       names.link_changes().push_back(entry.link());
     auto child = entry.home() ? find_directory(transaction, entry.object()) : std::nullopt;
     if (!child) continue;
-    retire_directory(transaction, format, entry.object(), *child, Ending::forgotten);
+    entries.retire(entry.object(), *child, {Ending::forgotten});
     if (format >= kFirstFormatWithRemovals) child->set_removed_as(entry.version());
     transaction.put(key::directory(entry.object()), child->SerializeAsString());
     transaction.invalidate({entry.object()});
@@ -193,16 +195,22 @@ bool sweep_once(NameGroup& names) {
   const Chooser old_save = [](std::string_view value, Duration time) {
     return is_old_save(value, time) ? std::optional(stored::PastEntry()) : std::nullopt;
   };
+  const Chooser old_revocation = [&](std::string_view value, Duration time) {
+    const Duration age = time - Duration(parse_record<proto::Revocation>(value).log_time());
+    return age >= known_settings(names.context()).retention ? std::optional(stored::PastEntry())
+                                                            : std::nullopt;
+  };
   bool left_some = !put_moved_files_back(names);
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
   return each_page(names, key::kReservations, lapsed, end) && sweep_history(names, left_some) &&
-         each_page(names, key::kLastSaves, old_save, end) && !left_some;
+         each_page(names, key::kLastSaves, old_save, end) &&
+         each_page(names, kRevocationKeys, old_revocation, end) && !left_some;
 }
 
 }  // namespace
 
 void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format) {
-  if (key.starts_with(key::kHandovers)) return transaction.erase(key);
+  if (key.starts_with(key::kHandovers) || key.starts_with(kRevocationKeys)) return transaction.erase(key);
   const uint64_t object = key::directory_in(key, names.id());
   if (key.starts_with(key::kReservations)) return expire_reservation(transaction, object, key);
   if (key.starts_with(key::kLastSaves)) {
@@ -222,12 +230,23 @@ void expire(NameGroup& names, Transaction& transaction, std::string_view key, ui
   transaction.erase(key);
 }
 
-void mark_forgotten(NameGroup& names, Transaction& transaction, std::string_view key) {
-  auto past = get_record<stored::PastEntry>(transaction, key);
-  if (!past) return;
-  past->set_forgotten(true);
-  transaction.put(key, past->SerializeAsString());
-  names.want_sweep();
+void forget_versions(NameGroup& names, Transaction& transaction,
+                     const stored::DirectoryCommand::Expire& command, uint32_t format) {
+  Versions versions(transaction, names.id(), format);
+  std::string_view last_name;
+  for (const std::string& key : command.keys()) {
+    auto past = get_record<stored::PastEntry>(transaction, key);
+    if (!past) continue;
+    past->set_forgotten(past->has_entry());
+    past->clear_former();
+    transaction.put(key, past->SerializeAsString());
+    names.want_sweep();
+    const std::string_view name = key::name_in_history(key);
+    if (command.has_by() && std::exchange(last_name, name) != name) {
+      Entries(transaction, format)
+          .record_forgetting(key::directory_in(key, names.id()), name, versions.after(0), command.by());
+    }
+  }
 }
 
 Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
@@ -245,7 +264,8 @@ Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
         return false;
       }
       const auto past = parse_record<stored::PastEntry>(value);
-      if (!past.forgotten() && past.log_index() <= request.through())
+      if (!past.forgotten() && (past.has_entry() || past.has_former()) &&
+          past.log_index() <= request.through())
         command.mutable_forget_versions()->add_keys(std::string(key));
       return true;
     });
@@ -253,6 +273,8 @@ Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
   }));
   if (!command.has_forget_versions()) return rest;
   command.mutable_forget_versions()->set_reply(rest.SerializeAsString());
+  if (auto author = answers != nullptr ? author_of(*answers) : std::nullopt)
+    *command.mutable_forget_versions()->mutable_by() = *std::move(author);
   return parse_record<proto::ForgetRequest>(WICK_TRY(names.commit(std::move(command), {.answers = answers})));
 }
 

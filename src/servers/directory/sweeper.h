@@ -16,8 +16,9 @@ void sweep(NameGroup& names);
 Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
                                          const proto::ForgetRequest& request, const Call* answers = nullptr);
 
-// Within a command.
-void mark_forgotten(NameGroup& names, Transaction& transaction, std::string_view key);
+// Within a command. An event stays, but loses its entry.
+void forget_versions(NameGroup& names, Transaction& transaction,
+                     const stored::DirectoryCommand::Expire& command, uint32_t format);
 // Within a command: erases one record that the leader found to be past its time.
 void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format);
 

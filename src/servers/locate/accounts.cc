@@ -4,6 +4,7 @@
 
 #include "client/leases/removed_accounts.h"
 #include "platform/encoding.h"
+#include "protocol/gates.h"
 #include "protocol/job_pass.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/first_generation.h"
@@ -24,6 +25,7 @@ constexpr std::array kPassKinds = {ObjectKind::file_pass, ObjectKind::run_pass, 
 constexpr int kMostReplacedPasses = 64;
 
 std::string account_key(uint64_t account) { return "a" + big_endian(account); }
+std::string former_name_key(uint64_t account) { return "w" + big_endian(account); }
 std::string name_key(std::string_view name) { return "n" + std::string(name); }
 
 // Its value is the last of the numbers that were skipped after this one.
@@ -214,6 +216,11 @@ Capability redeem(Transaction& transaction, const ClusterKeys& keys, const Comma
   return keys.make(pool_pass, command.skipped());
 }
 
+std::optional<std::string> account_name(View& view, uint64_t account) {
+  if (const auto record = load_account(view, account)) return record->name();
+  return view.get(former_name_key(account));
+}
+
 Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root) {
   const uint64_t number = WICK_TRY(account_number(transaction, name));
   const AccountRecord record = load_account(transaction, number).value_or(AccountRecord());
@@ -222,6 +229,9 @@ Result<proto::Account> remove_account(Transaction& transaction, std::string_view
   leave_root(transaction, number, account.root(), spares_root);
   transaction.erase(name_key(name));
   transaction.erase(account_key(number));
+  // Its files outlast it. A fleet's processors have none, and come and go without end.
+  if (is_open(Gate::authors, transaction.version()) && record.fleet() == 0)
+    transaction.put(former_name_key(number), std::string(name));
   for (const ObjectKind kind : kPassKinds)
     transaction.invalidate({object_number(kLocateGroup, kind, number)});
   return account;

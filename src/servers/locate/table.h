@@ -5,6 +5,7 @@
 //   g PORT OBJECT       the generation of an object of a user's service
 //   b ACCOUNT NAME      the port of a node's present boot
 //   a ACCOUNT           an AccountRecord
+//   w ACCOUNT           the name of a user who has been removed
 //   n NAME              an account's number
 //   r ROOT ACCOUNT      empty: that directory is the account's root
 //   v ROOT              empty: a removed user's root that is still to be revoked
@@ -64,6 +65,8 @@ Result<proto::Account> repeat_account(View& view, const ClusterKeys& keys,
                                       const proto::AccountRequest& request);
 // Ends the ticket, and gives its account's pool pass.
 Capability redeem(Transaction& transaction, const ClusterKeys& keys, const Command& command);
+// Also that of a removed user. Nothing if there is no record of it.
+std::optional<std::string> account_name(View& view, uint64_t account);
 Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root);
 Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys& keys,
                                      const Command::Renew& command);

@@ -334,6 +334,17 @@ Result<proto::AccountList> TableService::list_accounts(Call& call, const proto::
       [&](View& view) -> Result<proto::AccountList> { return accounts_after(view, request.name()); });
 }
 
+Result<proto::AccountList> TableService::name_accounts(Call& call, const proto::AccountList& wanted) {
+  WICK_TRY(context_.keys.require_server(call.capability));
+  return group_.query([&](View& view) -> Result<proto::AccountList> {
+    proto::AccountList named;
+    for (const proto::Account& account : wanted.accounts()) {
+      if (auto name = account_name(view, account.number())) (*named.add_accounts() = account).set_name(*name);
+    }
+    return named;
+  });
+}
+
 Result<proto::Roster> TableService::get_roster(Call& call, const proto::Nothing& /*request*/) {
   WICK_TRY(require_admin(call));
   WICK_TRY(require_roster());

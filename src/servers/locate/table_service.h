@@ -37,6 +37,7 @@ class TableService final : public proto::LocateService {
   Result<proto::GenerationPage> get_generations(Call& call, const proto::GenerationQuery& query) override;
   Result<proto::Account> add_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> repeat_account(Call& call, const proto::AccountRequest& request) override;
+  Result<proto::AccountList> name_accounts(Call& call, const proto::AccountList& wanted) override;
   Result<proto::Account> remove_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> renew_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Nothing> finish_removals(Call& call, const proto::Nothing& request) override;

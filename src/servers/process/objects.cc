@@ -36,8 +36,9 @@ uint64_t account_of(const std::string& pass) {
 }  // namespace
 
 Result<std::shared_ptr<Process>> Objects::prepare(const proto::Descriptor& descriptor,
-                                                  std::optional<Fence> fence) {
+                                                  std::optional<Fence> fence, uint64_t job) {
   Order order = WICK_TRY(read_order(descriptor, node_, fence));
+  order.login.job = job;
   order.login.gate = std::make_shared<OutputGate>(session_);
   order.login.instances = std::make_shared<InstanceFences>();
   WICK_TRY(add_segments(descriptor, order));

@@ -31,7 +31,8 @@ class Objects final : public Generations {
         mint_(mint) {}
 
   // Checks the descriptor. The process is not an object yet.
-  Result<std::shared_ptr<Process>> prepare(const proto::Descriptor& descriptor, std::optional<Fence> fence);
+  Result<std::shared_ptr<Process>> prepare(const proto::Descriptor& descriptor, std::optional<Fence> fence,
+                                           uint64_t job = 0);
   void start(uint64_t object, std::shared_ptr<Process> process);
   // An attempt's process is revoked with its job.
   void follow_job(uint64_t epoch, uint64_t generation);

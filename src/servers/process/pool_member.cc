@@ -51,7 +51,7 @@ std::shared_ptr<Process> PoolMember::process_for(const proto::Launch& launch) {
   const auto prepared = prepared_.extract(fence.slot());
   if (prepared && prepared.mapped().epoch == fence.epoch()) return prepared.mapped().process;
   const auto process =
-      objects_.prepare(launch.process(), Fence{fence.processor(), fence.slot(), fence.epoch()});
+      objects_.prepare(launch.process(), Fence{fence.processor(), fence.slot(), fence.epoch()}, launch.job());
   if (process) return *process;
   return std::make_shared<Process>(session_, make_ending(Ending::REFUSED, process.error().message));
 }

@@ -316,6 +316,7 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   process.set_service_job(job.record.service() ? instance_of(job) : 0);
   launch.set_holds_units(!job.record.uses().empty());
   launch.set_generation(job.record.generation());
+  launch.set_job(job.id());
   if (!job.chunks().empty()) apply_frames(process, job, attempt.task());
   process.add_environment(fmt::format("WICK_ATTEMPT={}", attempt.record.attempt().number()));
   return launch;

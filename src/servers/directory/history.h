@@ -1,0 +1,20 @@
+// Reading a directory's history. entries.h says what is in it.
+#pragma once
+
+#include "servers/directory/name_group.h"
+
+namespace wick::directory {
+
+// `busy` while the name is held, since a version may be about to enter its history. With no name, while any
+// is.
+Result<stored::Directory> open_history(View& view, const Call& call, std::string_view name);
+
+// Whether the record at `key` is of a file or symlink that was renamed within its directory, and whose name
+// has had another since. That is how Blender and many editors save, so it counts as an earlier version of the
+// name. No other event shows or restores its entry, which may have gone out of the reader's reach.
+bool is_followed(View& view, std::string_view key, GroupId group, const stored::PastEntry& past);
+
+Result<proto::HistoryReply> read_history(NameGroup& names, const Call& call,
+                                         const proto::HistoryRequest& request);
+
+}  // namespace wick::directory
