@@ -4,7 +4,6 @@ import contextlib
 import errno
 import json
 import os
-import random
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
