@@ -165,9 +165,9 @@ void Detours::measure(Peer& peer, std::span<const uint8_t> datagram) {
   if (now < std::max(peer.proven_until, peer.shunned_until)) return;
   peer.loss.on_packet(view_of(datagram), now);
   const auto is_sound = [&](const Peer& other) {
-    return !other.is_cut_off(now) && other.loss.share().value_or(1) < kTooMuchLoss / 3;
+    return !other.is_cut_off(now) && other.loss.most_share().value_or(1) < kTooMuchLoss / 3;
   };
-  if (peer.loss.share() < kTooMuchLoss || std::ranges::none_of(peers_, is_sound)) return;
+  if (peer.loss.least_share() < kTooMuchLoss || std::ranges::none_of(peers_, is_sound)) return;
   peer.loss = {};
   peer.samples_detoured = peer.samples_direct = 0;
   peer.shunned_until = now + kShunnedFor;

@@ -27,8 +27,9 @@ class LinkLoss {
     period_began_ = now;
   }
 
-  // The share that was lost in both of the last two periods.
-  std::optional<double> share() const { return std::ranges::min(shares_); }
+  // The shares that were lost in the better and in the worse of the last two periods.
+  std::optional<double> least_share() const { return std::ranges::min(shares_); }
+  std::optional<double> most_share() const { return shares_[1] ? std::ranges::max(shares_) : std::nullopt; }
 
  private:
   struct Last {

@@ -90,16 +90,20 @@ TEST_P(CutLinks, ALossyOneIsAvoidedUntilItIsSound) {
 
 int64_t passed_on(SimCluster& cluster) { return cluster.world().total("kernel_packets_passed_on_total"); }
 
-TEST(LossyLinks, GetNoDetourIfAllAreAsBad) {
-  SimCluster cluster(1);
+void expect_no_detour_at_rising_loss(uint64_t seed) {
+  SimCluster cluster(seed);
   cluster.run([&] {
     for (const double loss : {0.02, 0.2, 0.4}) {
       cluster.world().network().loss = loss;
       cluster.world().network().reorder = 0.2;
       cluster.loop().sleep_for(15s);
     }
-    EXPECT_EQ(passed_on(cluster), 0);
+    EXPECT_EQ(passed_on(cluster), 0) << "at seed " << seed;
   });
+}
+
+TEST(LossyLinks, GetNoDetourIfAllAreAsBad) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) expect_no_detour_at_rising_loss(seed);
 }
 
 // Every server loses a link, so none can lead and reach all the others.
