@@ -1,4 +1,4 @@
-"""A change that follows a close at once may share its commit, with the same result as on a local disk."""
+"""A change that follows a close at once has the same result as on a local disk."""
 
 import os
 import tempfile

@@ -55,16 +55,13 @@ Result<std::vector<Entry>> PendingVersion::send(const NameChange& change, proto:
   return entries;
 }
 
-proto::RecallReply PendingVersion::recalled(const proto::RecallRequest& request) {
+proto::RecallReply PendingVersion::recalled(const proto::RecallRequest& /*request*/) {
   safe_until_ = {};
   if (on_recall_) on_recall_();
-  proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
-  reply.set_closed(request.for_change() && is_closed_ && is_closed_());
-  may_go_first_ = may_go_first_ || reply.closed();
-  return reply;
+  return Claim::answer(proto::RecallReply::KEPT);
 }
 
-Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options, bool is_still_open) {
+Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options) {
   if (!claim_) {
     claim_ =
         std::make_unique<Claim>(client_, Claim::Handlers{std::bind_front(&PendingVersion::recalled, this)});
@@ -77,14 +74,13 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   name_calls::write_edit(client_.session.loop(), change, edit, bulk);
   *edit.mutable_claim() = claim_->terms();
   edit.mutable_claim()->set_staged(!on_recall_);
-  edit.mutable_claim()->set_lapses(lapses_ || is_still_open);
+  edit.mutable_claim()->set_lapses(lapses_);
   edit.mutable_claim()->set_number(++number_);
   watch_ = nullptr;
-  outlived_close_ = is_still_open;
+  outlived_close_ = false;
   saved_.reset();
   saved_with_ = options;
   quiet_spell_ = client_.session.name_cache().quiet_spell(directory_);
-  may_go_first_ = options.rewrite && options.rewrite->goes_first;
   saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk, true)).front();
   return saved_->file();
 }
@@ -106,12 +102,6 @@ Result<void> PendingVersion::amend(bool lapses) {
   return {};
 }
 
-Result<void> PendingVersion::note_outlived_close() {
-  watch_ = nullptr;
-  if (lapses_ || std::exchange(outlived_close_, true)) return {};
-  return amend(true);
-}
-
 Result<void> PendingVersion::note_empty_close(std::function<bool()> is_still_open) {
   if (lapses_ || !saved_ || saved_->size > 0) return {};
   watch_ = nullptr;
@@ -127,24 +117,6 @@ Result<void> PendingVersion::note_empty_close(std::function<bool()> is_still_ope
     }
   });
   return {};
-}
-
-Result<std::optional<Entry>> PendingVersion::named_by_servers() {
-  if (!saved_ || client_.session.loop().now() < safe_until_) return std::nullopt;
-  Result<Entry> current = Names(client_).lookup({directory_, {name_}});
-  if (!current && current.error().code != Code::not_found) return fail(current.error());
-  return current && is_ours(*current) ? std::optional(*std::move(current)) : std::nullopt;
-}
-
-Result<bool> PendingVersion::has_gone_first() { return may_go_first_ ? is_settled() : false; }
-
-Result<bool> PendingVersion::is_settled() {
-  if (!claim_ || !saved_ || client_.session.loop().now() < safe_until_) return false;
-  proto::ClaimIds request;
-  request.add_ids(claim_->id());
-  const proto::Confirmation reply = WICK_TRY(
-      proto::ClaimsStub(client_.session.kernel()).confirm({directory_.port}, request, {client_.deadline()}));
-  return !reply.lost().empty();
 }
 
 // Finds out what became of the version after its claim ended. The name may have changed since, and naming the

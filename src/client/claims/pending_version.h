@@ -2,6 +2,8 @@
 //
 // Whoever else reads or changes the name asks this node first. If this node is silent, the servers name the
 // version themselves. One that *lapses* they leave to this node, but only until the name next changes.
+//
+// This release's mounts only stage versions. The rest is what those of 0.4.0 do, which the servers still honour.
 #pragma once
 
 #include <functional>
@@ -38,21 +40,9 @@ class PendingVersion {
   // version lapses once `is_still_open` says so, which is asked now and then on a thread of its own, and may
   // block. This blocks only if that has happened since the last close.
   Result<void> note_empty_close(std::function<bool()> is_still_open);
-  // For a close of an empty file that is known not to be the last. The version lapses at once. Blocks.
-  Result<void> note_outlived_close();
 
-  // `is_closed` runs after `on_recall` if the asker is about to change the name, and may block. If it says
-  // so, the servers name the version before that change.
-  void go_first_if(std::function<bool()> is_closed) { is_closed_ = std::move(is_closed); }
-
-  // The directory may have been revoked since this began.
-  void renew_capability(const Capability& directory) {
-    if (directory.same_object(directory_) && directory.rights == directory_.rights) directory_ = directory;
-  }
-
-  // Checks the options' conditions now, and takes the place of what was saved before. The version of a
-  // file that `is_still_open` lapses, as after `note_outlived_close`.
-  Result<File> save(const Upload& upload, const NameOptions& options, bool is_still_open = false);
+  // Checks the options' conditions now, and takes the place of what was saved before.
+  Result<File> save(const Upload& upload, const NameOptions& options);
   // Names what was last saved. If the servers have done so, or a later change has taken its place, the name
   // is left alone and the call succeeds.
   Result<Entry> publish(const NameOptions& options);
@@ -60,8 +50,6 @@ class PendingVersion {
   // step. If this fails, as it does once the servers have named the version, `publish` must still be called.
   Result<std::vector<Entry>> publish_with_change(const NameOptions& options,
                                                  const std::optional<Sequel>& sequel);
-  // Whether this mount can have been silent for long enough that the servers have dealt with the version.
-  bool may_have_lapsed() const { return client_.session.loop().now() >= safe_until_; }
   // Whether its name is new, and nobody else can have used that or been shown the version.
   bool is_undisturbed() const { return saved_ && is_alone_ && client_.session.loop().now() < safe_until_; }
   // The entry that it was saved as, if a lookup that waited for its naming would be sure to find that. It may
@@ -75,13 +63,6 @@ class PendingVersion {
   bool is_ours(const Entry& entry) const {
     return saved_ && entry.capability.same_object(saved_->capability);
   }
-  // The name's entry, if the servers have made it from what was last saved. Asks only if they have had time.
-  Result<std::optional<Entry>> named_by_servers();
-  // Whether the servers have dealt with it, so that `publish` only tells its fate. Asks only if they have had
-  // time.
-  Result<bool> is_settled();
-  // The same, but false unless it was allowed to go before another machine's change.
-  Result<bool> has_gone_first();
 
  private:
   proto::RecallReply recalled(const proto::RecallRequest& request);
@@ -97,8 +78,6 @@ class PendingVersion {
   Capability directory_;
   std::string name_;
   std::function<void()> on_recall_;
-  std::function<bool()> is_closed_;
-  bool may_go_first_ = false;
   bool lapses_ = false;
   bool is_alone_ = false;        // As in `Changed`.
   bool outlived_close_ = false;  // The servers may have been told that it lapses for that reason.

@@ -72,14 +72,6 @@ class ProcFolder {
     return device_at(descriptor_.get(), fmt::format("{}/{}", process, link));
   }
 
-  // What Linux calls the file that the process has open there: a path, or such as "pipe:[7]".
-  std::string file_of(pid_t process, int descriptor) const {
-    std::array<char, PATH_MAX + 1> text = {};
-    std::ignore = readlinkat(descriptor_.get(), fmt::format("{}/fd/{}", process, descriptor).c_str(),
-                             text.data(), PATH_MAX);
-    return text.data();
-  }
-
   // The string at that address of the process's memory.
   std::string string_at(pid_t process, uint64_t address) const {
     const Descriptor memory(

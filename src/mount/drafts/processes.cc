@@ -164,8 +164,4 @@ std::optional<Duration> Processes::run_time(pid_t thread) const {
   return StatColumns(*stat).run_time();
 }
 
-bool Processes::waits_for_fuse(pid_t thread) const {
-  return folder_->read(thread, "wchan").contains("request_wait");
-}
-
 }  // namespace wick::mount

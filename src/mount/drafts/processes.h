@@ -65,8 +65,6 @@ class Processes {
   // programs count on that.
   bool told_to_end(pid_t thread) const;
   ThreadState state_of(pid_t thread) const;
-  // Whether it waits for the answer of any FUSE mount.
-  bool waits_for_fuse(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.
   std::optional<Duration> run_time(pid_t thread) const;
 
