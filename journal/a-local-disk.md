@@ -41,6 +41,9 @@ What is given up is in the changelog. The largest loss is that `dash -c 'tool > 
 - Four looks at waiting threads were meant to be enough. But `tool > log 2>&1` sends no request for the `2>&1`, so a tool that crashed before its first line failed its task. The delayed look at its standard error stayed.
 - An exclusive file that had been shown empty counted as emptied, and its idle creator's lock then erased what another machine had written.
 - The loser of a close race for a name was refused before the winner's reservation could be recalled, and found no file. It now asks once more.
+- A comparison with a local disk by somebody who had written none of it found five more. A link or rename did not collect a mapping's stores, so a linked file stayed zeros. `ftruncate` left the tail of another machine's
+  longer version. A crashed file was dropped only at its release, so `mv f f.bad` lost both names while a helper lived. The death of an earlier opener dropped a later one's file. And a file stayed a log after its appender had gone.
+- A lookup that met another's update in place found the inode current, and returned before Linux had the new size. The exact model caught it once, on a loaded machine. A lookup or lock now waits for that turn to end.
 
 ## What it costs
 

@@ -482,9 +482,9 @@ class OpenFilesCases(MountTest):
 
     def test_renaming_an_edit_of_an_empty_file_keeps_the_rest_of_anothers_save(self):
         shell("touch f", self.b)
-        self.do("|f = open('f', 'r+b', 0); f.write(b'edit')")
+        self.do("|f = open('f', 'r+b', 0)")
         shell("printf saved > f", self.b)
-        self.do("|os.rename('f', 'g')", "|f.close()")
+        self.do("|f.write(b'edit'); os.rename('f', 'g')", "|f.close()")
         self.check(g="editd")
 
     def test_a_folder_is_empty_although_a_file_is_being_written_in_the_last_of_its_name(self):

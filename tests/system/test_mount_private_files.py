@@ -1,6 +1,7 @@
 """A new or emptied file is private until its opener has closed it. Any other change shows at a close."""
 
 import errno
+import mmap
 import os
 import subprocess
 
@@ -130,6 +131,59 @@ class PrivateFiles(MountTest):
             self.assertEqual((self.b / "f").read_text(), "new")
             self.cluster.run("restore", f"{self.name}/f")
             self.assertEqual((self.b / "f").read_text(), "old")
+
+    def test_a_rename_or_a_link_publishes_a_mappings_stores(self):
+        for change in os.rename, os.link:
+            with open(self.a / "t", "w+b", 0) as file:
+                file.truncate(5)
+                with mmap.mmap(file.fileno(), 5) as pages:
+                    pages[:] = b"whole"
+                    change(self.a / "t", self.a / change.__name__)
+                    self.assertEqual((self.b / change.__name__).read_text(), "whole")
+
+    def test_a_store_after_a_link_is_refused_and_kept(self):
+        with failing_with(self, errno.EACCES), open(self.a / "t", "w+b", 0) as file:
+            file.write(b"first")
+            with mmap.mmap(file.fileno(), 5) as pages:
+                os.link(self.a / "t", self.a / "f")
+                pages[:] = b"later"
+        self.assertEqual((self.b / "f").read_text(), "first")
+        self.assertEqual(eventually(lambda: self.unfinished("t")), [b"later"])
+
+    def test_a_truncation_cuts_what_another_machine_has_added_before_it_but_not_after(self):
+        for is_before, text in (True, "newe"), (False, "newer and longer"):
+            (self.a / "f").write_text("old")
+            with open(self.a / "f", "r+b", 0) as file:
+                steps = [lambda: (self.b / "f").write_text("later and longer"), lambda: file.truncate(4)]
+                file.write(b"new")
+                for step in steps if is_before else reversed(steps):
+                    step()
+            self.assertEqual((self.b / "f").read_text(), text)
+
+    def test_a_crashed_file_is_dropped_at_once_although_a_helper_has_it(self):
+        (self.b / "f").write_text("old")
+        shell("""ulimit -c 0; exec 5<> <(:)
+                 bash -c 'exec > f; read <&5 2> /dev/null & echo half; kill -SEGV $$' || mv f f.bad
+                 echo >&5""", self.a)
+        self.assertEqual(shell("ls; cat f.bad", self.b), "f.bad\nold")
+        self.assertEqual(eventually(lambda: self.unfinished("f")), [b"half\n"])
+
+    def test_an_earlier_openers_end_says_nothing_of_a_file_that_has_been_emptied_since(self):
+        for way, is_killed in ("w", True), ("r+", True), ("w", False):
+            (self.b / "f").write_text("old")
+            first, second = Holder(self, self.a), Holder(self, self.a)
+            self.assertEqual(first(f"f = open('f', '{way}')"), "ok")
+            self.assertEqual(second("f = open('f', 'wb', 0); f.write(b'ne')"), "ok")
+            first.process.kill() if is_killed else first.begin("os._exit(0)")
+            first.process.wait()
+            self.assertEqual((self.b / "f").read_text(), "old")
+            self.assertEqual((second("f.write(b'w'); f.close()"), (self.b / "f").read_text()), ("ok", "new"))
+
+    def test_a_file_is_private_again_once_its_appender_has_gone(self):
+        (self.b / "f").write_text("ol")
+        self.assertEqual(Holder(self, self.a)("f = open('f', 'r+')"), "ok")
+        shell("printf d >> f; bash -c 'exec > f; echo half; kill -9 $$' || true", self.a)
+        self.assertEqual((self.b / "f").read_text(), "old")
 
     def hold(self):
         """Starts a job that has ended a monitor, and waits for a line of input."""

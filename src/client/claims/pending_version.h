@@ -3,7 +3,8 @@
 // Whoever else reads or changes the name asks this node first. If this node is silent, the servers name the
 // version themselves. One that *lapses* they leave to this node, but only until the name next changes.
 //
-// This release's mounts only stage versions. The rest is what those of 0.4.0 do, which the servers still honour.
+// This release's mounts only stage versions. The rest is what those of 0.4.0 do, which the servers still
+// honour.
 #pragma once
 
 #include <functional>

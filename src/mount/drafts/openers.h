@@ -13,13 +13,21 @@ namespace wick::mount {
 
 class Openers {
  public:
-  void add(pid_t process, uint64_t handle) { all_.emplace(process, handle); }
+  void add(pid_t process, uint64_t handle, bool appends = false) {
+    all_.emplace(process, handle);
+    recent_.emplace(process, handle);
+    if (appends) appending_.insert(handle);
+  }
+  // Nothing is left of the earlier openers' work, so their closes and deaths say nothing of the file.
+  void emptied() { recent_.clear(); }
   void released(uint64_t handle) {
     const auto is_its = [&](const auto& each) { return each.second == handle; };
     if (const auto gone = std::ranges::find_if(all_, is_its); gone != all_.end())
       last_released_ = gone->first;
     std::erase_if(all_, is_its);
+    std::erase_if(recent_, is_its);
     std::erase_if(opening_, is_its);
+    appending_.erase(handle);
   }
 
   // The truncation of an `O_TRUNC` open names no handle. It follows its thread's open at once, whereas one by
@@ -31,10 +39,10 @@ class Openers {
     return open ? open.mapped() : 0;
   }
 
-  bool includes(pid_t process) const {
-    const auto found = all_.lower_bound({process, 0});
-    return found != all_.end() && found->first == process;
-  }
+  bool includes(pid_t process) const { return has(all_, process); }
+  // Whether its close or death counts for a private file.
+  bool decides(pid_t process) const { return has(recent_.empty() ? all_ : recent_, process); }
+  bool any_appends() const { return !appending_.empty(); }
   std::set<pid_t> processes() const {
     const auto keys = all_ | std::views::keys;
     return {keys.begin(), keys.end()};
@@ -43,7 +51,16 @@ class Openers {
   std::set<pid_t> with_closers() const { return all_.empty() ? std::set{last_released_} : processes(); }
 
  private:
-  std::set<std::pair<pid_t, uint64_t>> all_;
+  using Opens = std::set<std::pair<pid_t, uint64_t>>;  // Processes and their handles.
+
+  static bool has(const Opens& opens, pid_t process) {
+    const auto found = opens.lower_bound({process, 0});
+    return found != opens.end() && found->first == process;
+  }
+
+  Opens all_;
+  Opens recent_;  // Since it was last emptied.
+  std::set<uint64_t> appending_;
   std::map<pid_t, uint64_t> opening_;  // By thread.
   pid_t last_released_ = 0;
 };

@@ -78,7 +78,8 @@ Fate Privacy::fate_after(int signal, bool is_opener, bool is_output) const {
 void Privacy::note_close(Inode& file, pid_t thread, bool is_output) {
   Writing& writing = *file.writing;
   const Closer closer = processes_.closer(thread);
-  const bool is_opener = writing.openers.includes(closer.process);
+  const bool is_opener =
+      is_output ? writing.openers.includes(closer.process) : writing.openers.decides(closer.process);
   if (file.unpublished()) writing.meet(fate_after(closer.signal, is_opener, is_output), file.entry);
   if (!is_opener) return;
   if (keeps_copy(file, thread, closer)) {

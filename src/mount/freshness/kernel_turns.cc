@@ -45,11 +45,17 @@ Result<void> KernelTurns::run(Inode& inode, Instant deadline, const std::functio
 Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Change& change) {
   // A file that nobody writes may also grow without Linux's turn. That must wait until Linux has this answer.
   Semaphore::Held own_turn;
+  auto changing = changing_.end();
+  const Finally end([&] {
+    if (changing != changing_.end()) changing_.erase(changing);
+    changed_.notify_all();
+  });
   const auto work = [&]() -> Result<void> {
     const Finally let_writers_in([&] {
       if (inode.writing) own_turn = {};
     });
     own_turn = take_turn(loop_, inode);
+    changing = changing_.insert(inode.id);
     // Readers would be given the zeros that fill the old last page, if Linux heard of the new size first.
     const uint64_t old_size = inodes_.attributes(inode).size;
     inode.shown_size = old_size;
@@ -72,6 +78,11 @@ Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Cha
   if (!order || !outcome) return outcome;
   if (!changed_.wait_for([&] { return ended_ || order->stage != Stage::answered; }, deadline))
     return too_late();
+  return {};
+}
+
+Result<void> KernelTurns::wait_for_changes(const Inode& inode, Instant deadline) {
+  if (!changed_.wait_for([&] { return !changing_.contains(inode.id); }, deadline)) return too_late();
   return {};
 }
 

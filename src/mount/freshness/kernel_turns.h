@@ -10,6 +10,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "mount/drafts/processes.h"
 #include "mount/freshness/kernel_cache.h"
@@ -32,6 +33,8 @@ class KernelTurns {
   // pages and any stale ones, and has the size. The caller has neither turn.
   using Change = std::function<Result<std::optional<uint64_t>>()>;
   Result<void> change_bytes(Inode& inode, Instant deadline, const Change& change);
+  // Blocks while another caller is in `change_bytes` for the file.
+  Result<void> wait_for_changes(const Inode& inode, Instant deadline);
   // Has Linux learn the hidden folder. That takes the root's lock, which a later turn's waiter may hold.
   void prepare();
 
@@ -74,6 +77,8 @@ class KernelTurns {
   int64_t first_token_;
   InodeRef folder_;
   std::array<OrderRef, kSlots> slots_;
+  std::multiset<uint64_t>
+      changing_;  // The ids of the inodes whose bytes have changed in a turn that has not ended.
   bool ended_ = false;
   Signal changed_;
   std::unique_ptr<LinuxLoop::Watch> watch_;

@@ -222,8 +222,9 @@ Result<void> update_written_file(Tree& tree, Inode& inode, const Entry& entry) {
   const std::shared_ptr<Writing> writing = inode.writing;
   const bool is_behind =
       writing->is_merged() || (entry.version > inode.entry.version && !has_bytes_of(entry, inode.entry));
-  if (!is_behind || writing->closing || !can_take_other_version(tree, inode) || has_lines_in_own_order(inode))
-    return {};
+  // Linux may have yet to hear of an update that somebody else has begun.
+  if (!is_behind) return tree.kernel_turns.wait_for_changes(inode, tree.client.deadline());
+  if (writing->closing || !can_take_other_version(tree, inode) || has_lines_in_own_order(inode)) return {};
   take_stored_number(tree, inode);
   if (inode.is_renumbered()) return {};
   const Result<void> updated = update_in_place(tree, inode, nullptr);
@@ -261,6 +262,7 @@ Result<void> update_open_files(Tree& tree, const Inode& parent, const Entry& ent
 }
 
 Result<void> tell_linux(Tree& tree, Inode& inode) {
+  WICK_TRY(tree.kernel_turns.wait_for_changes(inode, tree.client.deadline()));
   if (!inode.has_stale_pages && !inode.size_in_linux) return {};
   return tree.kernel_turns.change_bytes(inode, tree.client.deadline(),
                                         [] { return std::optional<uint64_t>(); });
