@@ -102,7 +102,7 @@ So it cannot be closed, but it is harmless. The servers accept no later change o
 A holder asks a daemon, or another machine by `ssh`, to save a file. That client's call is the same as if nobody held a lock, and nothing that Linux shows ties it to one. Fencing every client of that user or machine would fail strangers.
 The version that it replaces stays in the history, and the holder's own unlock gives `EIO`.
 
-**That does not cover descendants.** A command that Python's `subprocess` starts has no descriptor of the lock, but its ancestors' are in `/proc`. A library shares its caller's. Both could be asked about.
+**That does not cover descendants.** A command that Python's `subprocess` starts has no descriptor of the lock, but its ancestors' are in `/proc`. A library shares its caller's. Both [now carry the lock](who-holds-a-lock.md#commands-libraries-and-jobs).
 
 ## An old name after a stopped clock
 

@@ -52,3 +52,22 @@ while they still were its own, but Linux sends none for a descriptor that only r
 | The unlock can publish a dead holder's journal | Linux may release the journal before an `flock`'s file, and the release drops it | The journal's own close publishes it, if its dying opener holds an exclusive lock |
 | The files to fence are those whose openers are covered | A close takes its process off that list before it saves. The refused save was sent again without the lock, and emptied the next holder's file | The list keeps closers until the release |
 | A change that was admitted needs no second check | It can wait for its turn past the loss | Its draft is fenced afterwards |
+
+## Commands, libraries and jobs
+
+**The problem.** These are clients of their own. Under `flock lock script`, a `wick run` or a Python `save` went on after the lock was lost, and replaced the next holder's version. The servers already refuse a change
+that carries a revoked claim, so the question was how another process learns the claim's id.
+
+| Option | Verdict |
+| --- | --- |
+| An `ioctl` on each inherited descriptor | `subprocess` passes none on, and a mount that has lost a lock is likely to be stopped or dead |
+| An `ioctl` on every mount of the machine | One stuck mount would hold up every command. A library that opened and closed the locked file would end its own `fcntl` lock |
+| An environment variable | The mount cannot set one in its caller |
+| **An empty file for each holder in `/dev/shm`, named after the claim** | Chosen. It needs no answer from the mount, and a client with no notes pays one `lstat` for each change |
+
+A note counts only while its process has that file open. That one test covers a dead mount's notes, a reused process id, and the moment between a close and its release.
+
+**A trap.** A mount keeps its claim for 10 s after an unlock, and for good if the lock is busy. A render that was submitted under `flock` in the morning would then have failed when the workstation slept with that lock in the evening.
+Ending the claim at every unlock would cost each SQLite transaction two more commits. So a reader marks the note, and only such a claim ends at once.
+
+Shared locks are not carried. A program that merely has a database open would otherwise lose its overnight jobs with its workstation.

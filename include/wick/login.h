@@ -51,6 +51,9 @@ struct Login {
   // For a sandbox: its processor's name, and the id of the job or 0. The history records them.
   std::string processor = {};
   uint64_t job = 0;
+  // The claims of the file locks under which it works. Its changes, and its jobs', are refused once one has
+  // been lost. It is called for each change.
+  std::function<std::vector<uint64_t>()> locks = nullptr;
 };
 
 }  // namespace wick

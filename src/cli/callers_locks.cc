@@ -77,6 +77,7 @@ Answer ask_mounts(const std::vector<int>& descriptors) {
 Result<void> run_under_callers_locks(std::string_view name, Command& command,
                                      Result<void> (*function)(Command&)) {
   if (std::ranges::count(kFenced, name) == 0) return function(command);
+  command.carry_callers_locks();
   const std::vector<int> descriptors = descriptors_on_mounts();
   if (ask_mounts(descriptors) == Answer::lost) {
     if (name == "run") command.fail_with(kExitJobError);

@@ -5,8 +5,8 @@
 
 namespace wick::cli {
 
-// Runs the command. If it is one that saves, removes or starts work, the locks on the files that it has
-// inherited are confirmed before and after.
+// Runs the command. If it is one that saves, removes or starts work, its changes and jobs carry its caller's
+// exclusive locks. Those of any mode on the files that it has inherited are also confirmed before and after.
 Result<void> run_under_callers_locks(std::string_view name, Command& command,
                                      Result<void> (*function)(Command&));
 

@@ -10,6 +10,7 @@
 #include "cli/output.h"
 #include "client/connect/connect.h"
 #include "client/connect/faults.h"
+#include "client/connect/lock_notes.h"
 #include "client/files/file_cache.h"
 #include "client/names/after_change.h"
 #include "platform/linux/loop_set.h"
@@ -131,6 +132,7 @@ Result<void> Command::with_client(const std::function<Result<void>(Client&)>& bo
   return on_loop([&]() -> Result<void> {
     const auto session = WICK_TRY(open_session(loop(), settings, options));
     Client client{*session, settings.login, timeout()};
+    if (carries_locks_) client.login.locks = [claims = callers_locks(settings.login)] { return claims; };
     if (timing_ == Timing::whole) client.finish_by = client.deadline();
     if (timing_ == Timing::if_given && timeout_) client.finish_by = client.deadline() + kTimeForResult;
     Result<void> outcome = body(client);

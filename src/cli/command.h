@@ -101,6 +101,8 @@ class Command {
   // Says that the command has changed something, so that a later error is no definite one. See
   // `after_change`.
   void note_change(std::string state) { changed_ = std::move(state); }
+  // The client of `with_client` then works under the locks that its caller has at that moment.
+  void carry_callers_locks() { carries_locks_ = true; }
   bool has_changed() const { return changed_.has_value(); }
   // Says that stdout now holds data, so that a later error must not be printed there.
   void begin_data() { data_begun_ = true; }
@@ -121,6 +123,7 @@ class Command {
   std::optional<Duration> timeout_;
   std::optional<std::string> changed_;
   bool json_ = false;
+  bool carries_locks_ = false;
   bool data_begun_ = false;
   int success_status_ = 0;
   int error_status_ = kExitError;

@@ -10,6 +10,7 @@
 namespace wick {
 namespace {
 
+constexpr int kMaxLocks = 1024;
 // A processor joins the directory to each output, so the two limits multiply.
 constexpr size_t kMaxDirectorySize = 4095;
 constexpr Duration kLongestGrace = 10min;
@@ -74,6 +75,8 @@ Result<void> check_descriptor(const proto::Descriptor& process) {
     return fail(Code::invalid, "the folder in which a command was submitted needs a plain path");
   if (process.owner().uid() == UINT32_MAX || process.owner().gid() == UINT32_MAX)
     return fail(Code::invalid, "Linux has no user or group 4294967295");
+  if (process.locks_size() > kMaxLocks)
+    return fail(Code::too_large, "a job can be submitted under the locks of at most 1,024 files");
   if (process.callable_size() > kMaxCallable)
     return fail(Code::too_large, "a command can be given at most 64 services");
   const auto has_zero = [](const std::string& text) { return text.contains('\0'); };

@@ -1,13 +1,16 @@
 """The `wick` command, in a script that holds a lock on a mount."""
 
+import fcntl
 import select
 import signal
 import subprocess
 import sys
 import unittest
 
-from cluster import WICK, known_bug
+from cluster import WICK
 from mounts import MountTest, shell
+
+import wick
 
 # The leak check stops every thread at exit, and Linux cannot stop one that waits for a stopped mount.
 UNCHECKED = "env ASAN_OPTIONS=detect_leaks=0"
@@ -61,31 +64,57 @@ class Commands(MountTest):
                        cwd=self.mount.path / self.a.name, check=True)
         self.assertEqual((self.b / "copy").read_text(), "second")
 
-    def lose_it_during_a_job(self):
+    def test_a_job_changes_nothing_after_the_loss_and_its_bytes_are_kept(self):
         self.start("$0 run -- bash -c 'echo; read; printf late > count'")
         self.take_the_lock_away()
         self.wake()
-        return self.finish()
+        status, count = self.finish()
+        self.assertEqual((status != 0, count), (True, "second"))
+        self.assertIn("lost a lock", self.said)
+        late = [each for each in self.cluster.json("history", f"{self.name}/count") if each["unfinished"]]
+        self.cluster.run("restore", f"{self.name}/count", late[0]["version"])
+        self.assertEqual((self.b / "count").read_text(), "late")
 
-    def test_a_loss_during_the_command_is_reported_and_the_bytes_are_kept(self):
-        self.assertEqual(self.lose_it_during_a_job()[0], 123)
+    def test_the_loss_of_a_shared_lock_during_a_command_is_reported_and_the_bytes_are_kept(self):
+        self.start("$0 run -- bash -c 'echo; read; printf late > count'", "--shared")
+        self.take_the_lock_away()
+        self.wake()
+        self.assertEqual(self.finish()[0], 123)
         self.assertIn("lost a lock", self.said)
         self.cluster.run("restore", f"{self.name}/count")
         self.assertEqual((self.b / "count").read_text(), "second")
 
-    @known_bug("a job goes on after its submitter has lost a lock")
-    def test_and_the_job_changes_nothing(self):
-        count = self.lose_it_during_a_job()[1]
-        self.assertEqual(count, "second")
+    def submit_under_the_lock(self):
+        self.start("$0 submit -- sh -c 'until test -e go; do sleep 0.1; done; printf late > count' > job; "
+                   "echo; read")
+        return (self.b / "job").read_text().strip()
 
-    @known_bug("a command that has inherited no file of the mount knows nothing of its caller's lock")
+    def test_nor_does_a_job_that_was_submitted(self):
+        job = self.submit_under_the_lock()
+        self.take_the_lock_away()
+        (self.b / "go").touch()
+        self.assertNotEqual(self.cluster.run("wait", job, status=None).returncode, 0)
+        self.wake()
+        self.assertEqual(self.finish()[1], "second")
+
+    def test_but_it_outlives_a_lock_that_was_given_up_even_if_the_next_one_is_lost(self):
+        job = self.submit_under_the_lock()
+        self.finish()
+        # The mount would otherwise keep its claim for this holder.
+        with open(self.mount.path / self.a.name / "lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self.take_the_lock_away()
+            self.wake()
+        (self.b / "go").touch()
+        self.cluster.run("wait", job)
+        self.assertEqual((self.b / "count").read_text(), "late")
+
     def test_nor_does_a_command_that_has_not_inherited_the_lock(self):
-        self.start("echo; read; $0 put - count", "--close")
+        self.start(f"cd /; echo; read; $0 put - {self.name}/count", "--close")
         self.take_the_lock_away()
         self.wake()
         self.assertEqual(self.finish()[1], "second")
 
-    @known_bug("the client libraries know nothing of their caller's lock")
     def test_nor_does_a_library_call(self):
         save = f'import wick; wick.connect().save("{self.name}/count", b"late")'
         self.start(f"echo; read; {sys.executable} -c '{save}'")
@@ -93,7 +122,6 @@ class Commands(MountTest):
         self.wake()
         self.assertEqual(self.finish()[1], "second")
 
-    @known_bug("a command only warns if the mount that has lost its caller's lock is still stopped")
     def test_nor_one_whose_mount_is_still_stopped(self):
         # A new file counts as written, so its heirs could not exit while the mount is stopped.
         (self.b / "lock").touch()
@@ -102,6 +130,27 @@ class Commands(MountTest):
         print(file=self.script.stdin, flush=True)
         self.assertTrue(select.select([self.script.stdout], [], [], 60)[0])
         self.assertEqual((self.b / "count").read_text(), "second")
+
+    def test_nor_one_whose_mount_has_died(self):
+        self.start(f"cd /; echo; read; printf late | $0 put - {self.name}/count")
+        self.mount.process.kill()
+        shell("flock lock sh -c 'printf second > count'", self.b)
+        self.assertEqual(self.finish()[1], "second")
+        self.assertIn("has lost a lock", self.said)
+
+    def test_a_connection_works_under_each_lock_that_its_program_has_open(self):
+        (self.b / "lock").touch()
+        self.mount, folder = self.new_mount("w0")
+        names = wick.connect(dir=self.cluster.dir)
+        with open(folder / "lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            names.save(f"{self.name}/count", b"first")
+            self.take_the_lock_away()
+            with self.assertRaisesRegex(wick.Error, "has lost a lock"):
+                names.save(f"{self.name}/count", b"late")
+        self.assertEqual((self.b / "count").read_text(), "second")
+        names.save(f"{self.name}/count", b"free")
+        self.assertEqual((self.b / "count").read_text(), "free")
 
     def test_a_stopped_mount_fails_no_command_that_has_no_lock(self):
         (self.b / "f").touch()

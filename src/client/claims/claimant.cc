@@ -77,7 +77,7 @@ Result<void> Claimant::check_not_fenced() const {
 Result<void> Claimant::send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
                                   const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
   if (locks.empty()) return send(origin);
-  origin.mutable_locks()->Assign(locks.begin(), locks.end());
+  origin.mutable_locks()->Add(locks.begin(), locks.end());
   origin.set_mark(random_claim_id(loop_));
   const auto sending = sending_.emplace(++changes_, locks).first;
   Result<void> outcome = fail(Code::outcome_unknown);

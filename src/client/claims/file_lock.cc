@@ -40,7 +40,7 @@ FileLock::~FileLock() {
 
 void FileLock::take_new_claim() {
   if (claim_) claim_->abandon();
-  unlocked_in_doubt_ = false;
+  unlocked_in_doubt_ = is_carried_ = false;
   claim_ = std::make_unique<Claim>(
       client_,
       Claim::Handlers{[this](const auto& request) { return recalled(request); }, [this] { lose(); }});
@@ -245,7 +245,14 @@ void FileLock::limit(Owner owner, const LockRanges& ranges) {
     copies_.erase(owner);
   }
   if (wanted_elsewhere_ && !(whole_ && in_use())) granted_.limit_to(held());
-  client_.claimant->use_lock(claim_->id(), in_use());
+  Claimant& claimant = *client_.claimant;
+  claimant.use_lock(claim_->id(), in_use());
+  if (is_carried_ && !in_use() && asking_.empty() && !claimant.is_in_doubt(claim_->id()) &&
+      !claimant.is_sending_under(claim_->id())) {
+    granted_ = {};
+    claim_ = nullptr;
+    take_new_claim();
+  }
   changed_.notify_all();
 }
 

@@ -71,6 +71,12 @@ class FileLock {
   void keep_whole() { whole_ = true; }
   bool is_kept_whole() const { return whole_; }
 
+  // Others' changes may carry it, as in `Login::locks`.
+  uint64_t claim() const { return claim_->id(); }
+  // For a claim that others carry, and may for days. It is released as soon as no owner has a lock, since its
+  // revocation would refuse their changes even then.
+  void release_once_idle() { is_carried_ = true; }
+
   // Finds out in the background whether the locks in use still stand, if that is due. Never blocks.
   void check();
   // The same, but blocks until it is known or the deadline has passed.
@@ -101,6 +107,7 @@ class FileLock {
   std::map<Owner, uint64_t> turned_away_;
   LockRanges granted_;
   bool whole_ = false;
+  bool is_carried_ = false;
   bool unlocked_in_doubt_ = false;
   // The lock has been recalled since the last grant, so ranges that no owner holds are given back.
   bool wanted_elsewhere_ = false;

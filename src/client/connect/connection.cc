@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "client/connect/connect.h"
+#include "client/connect/lock_notes.h"
 #include "client/names/instance_fences.h"
 
 namespace wick {
@@ -120,6 +121,7 @@ Result<std::unique_ptr<Connection>> Connection::open(std::shared_ptr<const Clien
   connection->loop_->run([&] { session = open_session(connection->loop_->loop(), *settings); });
   connection->session_ = WICK_TRY(std::move(session));
   connection->client_.emplace(Client{*connection->session_, settings->login, timeout});
+  connection->client_->login.locks = [login = settings->login] { return callers_locks(login); };
   connection->settings_ = std::move(settings);
   return connection;
 }

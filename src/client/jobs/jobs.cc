@@ -65,6 +65,9 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
   process.set_root(start.start.wire());
   process.set_directory(fmt::format("/{}", fmt::join(start.names, "/")));
   process.set_file_pass(login.file_pass.wire());
+  if (login.locks) {
+    for (const uint64_t claim : login.locks()) process.add_locks(claim);
+  }
   process.set_cores(cores);
   process.set_memory(memory);
   process.set_gpus(gpus);

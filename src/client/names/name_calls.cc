@@ -8,6 +8,7 @@
 #include "client/names/trails.h"
 #include "protocol/clock_forecast.h"
 #include "protocol/cluster.h"
+#include "protocol/revoked_lock.h"
 
 namespace wick::name_calls {
 namespace {
@@ -165,6 +166,9 @@ proto::ChangeOrigin origin_of(const Client& client) {
   InstanceFences::of(client).put_in(origin);
   origin.set_processor(client.login.processor);
   origin.set_job(client.login.job);
+  if (client.login.locks) {
+    for (const uint64_t claim : client.login.locks()) origin.add_locks(claim);
+  }
   origin.set_claimant(claimant_of(client));
   return origin;
 }
@@ -210,7 +214,10 @@ Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched
     proto::ChangeOrigin origin = origin_of(client);
     origin.set_changer(lease.holder());
     if (!touched.empty() && touched.front().news) *origin.mutable_lease() = lease;
-    return client.claimant ? client.claimant->send_change(origin, send) : send(origin);
+    Result<void> sent = client.claimant ? client.claimant->send_change(origin, send) : send(origin);
+    if (!sent && std::ranges::any_of(origin.locks(), std::bind_front(is_refusal_for, sent.error())))
+      sent.error().message = "the caller has lost a lock on a mount; take it again, and start anew";
+    return sent;
   });
 }
 

@@ -122,6 +122,7 @@ HistoryKeeper::HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job
   // No name changes, so an attempt that has been fenced may still do this.
   client_.login.fence.reset();
   client_.login.instances.reset();
+  client_.login.locks = nullptr;
 }
 
 void HistoryKeeper::keep(const Inode& inode) {

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "client/claims/file_lock.h"
+#include "client/connect/lock_notes.h"
 #include "mount/drafts/processes.h"
 #include "mount/drafts/releases.h"
 #include "mount/fuse/inodes.h"
@@ -71,6 +72,8 @@ class Locks {
     pid_t process = 0;  // The first to ask.
     std::set<pid_t> takers = {};
     std::map<uint64_t, LockRanges> handles = {};  // What has been taken through each.
+    std::map<pid_t, std::shared_ptr<LockNote>> notes =
+        {};                                       // For each taker, while it has an exclusive range.
     std::optional<Error> dropped = std::nullopt;  // Why what it wrote under the lock will not be published.
   };
   // Its processes are fenced until its handles have been released.
@@ -116,6 +119,7 @@ class Locks {
   // In locks_fences.cc.
   static Error lock_lost(const Inode& inode);
   void keep_from_late_naming(const Inode& inode) const;
+  void leave_notes(const LockedFile& file, FileLock::Owner owner, Holder& holder);
   void fence(LockedFile& file, const std::vector<FileLock::Owner>& owners);
   const LostHolder* loss_of(pid_t thread) const;
   void lift_fences(uint64_t handle);
@@ -125,6 +129,7 @@ class Locks {
   Deadlocks deadlocks_;
   std::map<Key, File> files_;
   std::list<LostHolder> lost_;
+  bool has_warned_ = false;
   Instant next_check_ = {};
   Threads threads_;
 };

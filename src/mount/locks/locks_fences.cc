@@ -1,4 +1,6 @@
 // What is refused once a lock has been lost.
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "client/claims/claimant.h"
@@ -40,6 +42,19 @@ void Locks::keep_from_late_naming(const Inode& inode) const {
 void Locks::fence_draft(const Inode& inode, pid_t thread) const {
   if (!inode.writing || !inode.writing->is(DraftState::changed)) return;
   if (const LostHolder* lost = loss_of(thread)) inode.writing->lost_lock = lock_lost(*lost->inode);
+}
+
+// A job needs none, since a loss fails all of it.
+void Locks::leave_notes(const LockedFile& file, FileLock::Owner owner, Holder& holder) {
+  if (tree_.processes.for_job()) return;
+  for (const pid_t taker : holder.takers) {
+    std::shared_ptr<LockNote>& note = holder.notes[taker];
+    if (note) continue;
+    note = std::make_shared<LockNote>(HeldLock{tree_.client.login.file_pass.port.text(), tree_.device,
+                                               holder.inode->number, taker, file.lock.claim(), owner});
+    if (!note->was_made() && !std::exchange(has_warned_, true))
+      spdlog::warn("cannot write in /dev/shm, so commands and jobs will not know of their callers' locks");
+  }
 }
 
 bool Locks::admits_stores(const Inode& inode) const {

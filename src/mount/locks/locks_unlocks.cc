@@ -126,6 +126,13 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
   if (!file->holders.contains(owner))
     return !published && is_outage(published.error()) ? published : fail(lock_lost(*holder.inode));
+  LockRanges left = file->lock.held_by(owner);
+  left.limit_to(most);
+  if (!gives_up_exclusive(left, {})) {
+    for (const auto& [taker, note] : std::exchange(file->holders.at(owner).notes, {})) {
+      if (note->was_read()) file->lock.release_once_idle();
+    }
+  }
   file->lock.limit(owner, most);
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();

@@ -47,6 +47,9 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.login.file_pass = WICK_TRY(Capability::from_wire(descriptor.file_pass()));
   order.login.fence = fence;
   order.login.processor = node;
+  order.login.locks = [claims = std::vector(descriptor.locks().begin(), descriptor.locks().end())] {
+    return claims;
+  };
   order.network = descriptor.network();
   order.time_limit = std::chrono::milliseconds(std::min(descriptor.time_limit_ms(), kLongestTimeLimitMs));
   order.grace = std::chrono::milliseconds(descriptor.grace_ms());
