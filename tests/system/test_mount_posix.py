@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import eventually
-from mounts import MountTest, failing_with, shell
+from mounts import Mount, MountTest, failing_with, shell
+from third_copies import move_volumes
 
 
 class FilesTest(MountTest):
@@ -288,8 +289,14 @@ class NamesTest(MountTest):
         space = os.statvfs(self.a)
         self.assertTrue(0 < space.f_bavail <= space.f_blocks)
         self.assertEqual(space.f_namemax, 255)
-        # The three servers share one disk here, and each has a copy of every file.
-        self.assertLessEqual(space.f_blocks * space.f_frsize, shutil.disk_usage(self.cluster.dir).total)
+
+    def test_it_counts_the_three_copies_of_a_file_as_one(self) -> None:
+        cluster = self.new_cluster().up()
+        move_volumes(self, cluster, ["s0", "s1", "s2"], 300)
+        mount = Mount(cluster, "w0")
+        self.addCleanup(mount.close)
+        # Each server counts the whole of the disk that they share.
+        self.assertEqual(shutil.disk_usage(mount.path).total, 300 << 20)
 
     def test_a_sealed_copy_is_read_only_and_not_the_same_file(self) -> None:
         shell("mkdir d; echo x > d/f", self.a)
