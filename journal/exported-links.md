@@ -21,3 +21,6 @@ every right, and a narrower entry put over it would leave the full one in the hi
 
 **GNU tar's warnings.** libarchive's option `hdrcharset=BINARY` marks every entry, and GNU tar warns of each. Without the option, the "C" locale marks
 every name that is not ASCII. So headers are written under `C.UTF-8`. libarchive would then join two encoded surrogates into one character, and so change a name. Such an entry is made to need the mark.
+
+**Costs,** from one run on a busy machine. 40,000 small files with a sealed copy and a link export in 6.0 s and import in 19 s. Holes are found by reading
+the file, so an empty 20 GB takes 17 s to export, into 5 KB. The hash tree could tell them without that.

@@ -49,4 +49,4 @@ journal or write-ahead log whose last remover had not made it. That one only rep
 overwritten within the hour too. So they are listed, and `--overwritten` restores them. A restore of nothing now fails, since status 0 was taken for success.
 
 **Batches.** The names whose choice is plain share a commit, 256 at a time, after one listing has shown which are free. 5,000 frames with a round trip of 1 ms
-come back in 0.3 s, against 0.4 s for saving them; that is one run on a busy machine.
+come back in 0.3 s, against 0.4 s for saving them. 40,000 files in 40 folders come back in 1.1 s, against 4.6 s. Each is one run on a busy machine.

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import sqlite3
+import subprocess
+import sys
 import warnings
 
 from mounts import MountTest, shell
@@ -17,6 +19,13 @@ database.execute("pragma synchronous = %s")
 database.execute("create table if not exists approved(frame)")
 for frame in range(3):
     database.execute("insert into approved values(?)", [frame])'
+"""
+LAST_USER = """import sqlite3, sys
+database = sqlite3.connect("shot/db", isolation_level=None)
+print(database.execute("insert into approved values(1)").rowcount)
+sys.stdin.read()
+database.execute("insert into approved values(2)")
+database.close()
 """
 
 
@@ -53,6 +62,17 @@ class Tidying(MountTest):
         shell("rm -r shot", self.b)
         self.restore()
         self.assertEqual((self.names(), self.rows()), (["db", "frame"], 3))
+
+    def test_a_write_ahead_log_that_its_last_user_removed_does_no_harm(self):
+        first = sqlite3.connect(self.a / "shot/db", isolation_level=None)
+        first.executescript("pragma journal_mode = wal; create table approved(frame)")
+        with subprocess.Popen([sys.executable, "-uc", LAST_USER], cwd=self.a, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE) as second:
+            second.stdout.readline()
+            first.close()
+        shell("rm shot/frame", self.b)
+        self.restore()
+        self.assertEqual(self.rows(), 2)
 
     def half_a_commit(self):
         """The change outgrows the cache, so some of it is in the database, for the journal to undo."""
