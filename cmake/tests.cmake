@@ -20,7 +20,7 @@ function(wick_test folder)
   if(folder IN_LIST simulated)
     set_property(TARGET ${folder}_test PROPERTY CROSSCOMPILING_EMULATOR chrt --idle 0)
   endif()
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 COST 70)
 endfunction()
 
 wick_layer(test_support tests/support wick_admin GTest::gtest)
@@ -73,7 +73,7 @@ foreach(file ${system_tests})
   get_filename_component(module ${file} NAME_WE)
   string(REPLACE "test_" "system." name ${module})
   add_test(NAME ${name} COMMAND ${python} -m unittest -v ${module} WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/tests/system)
-  set_tests_properties(${name} PROPERTIES TIMEOUT 600 COST 60 LABELS system
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600 COST 100 LABELS system
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
 set_tests_properties(system.promises PROPERTIES TIMEOUT 1200) # It applies 33 faults in turn.

@@ -19,9 +19,9 @@ Everything here was measured at a load of 60 to 250, so the figures are core-sec
 
 | Change | By itself |
 | --- | --- |
-| clang-tidy 22, which skips system headers | 2.7 times as fast on a sample, so about 10,800 core-seconds |
+| clang-tidy 22, which skips system headers | The whole tree takes about 3,900 core-seconds. On one sample it was 2.7 times as fast |
 | Sanitized programs are linked with `-no-pie` | `wick --version` takes 0.18 core-seconds, where it took 0.33. Twelve system tests took 724 against 1,077 |
-| The sanitized build and lint run beside the plain suite, at idle priority | No work is saved, but about 13,000 core-seconds, or 7 minutes of 32 cores, leave the critical path |
+| The sanitized build and lint run beside the plain suite, at idle priority | No work is saved, but about 10,800 core-seconds, or nearly 6 minutes of 32 cores, leave the critical path |
 | A system test reserves what it uses, mostly one core, of three quarters of the machine | Up to 24 run at once, where 16 did. A sanitized one used 0.63 cores on average, on a starved machine |
 | `tests/costs.txt` | The tail is a short test, where it could be one of 5 minutes, such as `system.shared_machines` |
 | Simulators run at idle priority | No time. They no longer compete with tests that hold real leases |
