@@ -6,6 +6,10 @@
 
 #include <openssl/sha.h>
 
+#ifdef WICK_IPSEC_MB
+#include "platform/ipsec_mb.h"
+#endif
+
 namespace wick::files {
 namespace {
 
@@ -89,6 +93,7 @@ void advance_with(const Routine& routine, std::span<Progress> messages) {
 }
 
 void advance_in_lanes(std::span<Progress> messages) {
+  if (!is_known_ipsec_mb()) return;
   if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
     advance_with(kSixteen, messages);
   if (__builtin_cpu_supports("sha") && __builtin_cpu_supports("sse4.1")) advance_with(kPair, messages);

@@ -3,13 +3,14 @@
 #include <openssl/evp.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 
 #include "kernel/wire/packet.h"
 
 #ifdef WICK_IPSEC_MB
-#include <intel-ipsec-mb.h>
+#include "platform/ipsec_mb.h"
 
 // The library's header declares these for the older instruction sets only.
 extern "C" {
@@ -144,6 +145,7 @@ class OpensslCipher final : public Cipher {
 
 std::unique_ptr<Cipher> Cipher::create(const Secret& key, Library best) {
 #ifdef WICK_IPSEC_MB
+  if (!is_known_ipsec_mb()) best = std::max(best, Library::sodium);
   if (best == Library::ipsec_mb && has_avx512()) return std::make_unique<VectorCipher>(key, kAvx512);
   if (best <= Library::ipsec_mb_avx2 && has_avx2()) return std::make_unique<VectorCipher>(key, kAvx2);
 #endif
