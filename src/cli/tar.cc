@@ -11,6 +11,7 @@
 #include <charconv>
 #include <clocale>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "cli/local_file.h"
@@ -23,6 +24,7 @@ namespace {
 using Type = TarEntry::Type;
 
 constexpr char kSealedAttribute[] = "user.wick.sealed";
+// Exports of 0.4.0 have it for a time in the last second of 1969.
 constexpr char kTimeAttribute[] = "user.wick.nanoseconds";
 constexpr char kLinkAttribute[] = "user.wick.link";
 constexpr int kBufferSize = 1 << 20;
@@ -34,9 +36,7 @@ std::string_view reason(const Archive& archive) {
 }
 
 std::unexpected<Error> cannot_write(const Archive& archive) {
-  const int number = archive_errno(archive.get());
-  return fail(Code::io, fmt::format("cannot write the tar stream: {}",
-                                    number > 0 ? std::strerror(number) : reason(archive)));
+  return fail(Code::io, fmt::format("cannot write the tar stream: {}", reason(archive)));
 }
 
 std::unexpected<Error> cannot_read(std::string_view why) {
@@ -87,30 +87,49 @@ bool has_other_owner(archive_entry* entry) {
   return has_owner && (archive_entry_uid(entry) != geteuid() || archive_entry_gid(entry) != getegid());
 }
 
-la_ssize_t write_block(archive* writer, void* descriptor, const void* bytes, size_t size) {
-  const Result<void> written =
-      write_all(*static_cast<int*>(descriptor), {static_cast<const char*>(bytes), size});
-  if (written) return static_cast<la_ssize_t>(size);
-  archive_set_error(writer, errno, "%s", written.error().message.c_str());
-  return ARCHIVE_FATAL;
-}
-
 // libarchive takes the two sides of a decimal time's point as they stand, so before 1970 the fraction counts
-// backwards. It has no way to write -0.5, so such a time goes into an attribute too.
+// backwards. It cannot write or read the sign of -0.5, so Wick sees to that in the stream's own bytes.
+bool is_in_last_second_of_1969(Duration time) { return time > -1s && time < 0s; }
+
 void set_time(archive_entry* entry, Duration time) {
-  if (time > -1s && time < 0s) {
-    const std::string exact = std::to_string(std::exchange(time, -1s).count());
-    archive_entry_xattr_add_entry(entry, kTimeAttribute, exact.data(), exact.size());
-  }
+  if (is_in_last_second_of_1969(time)) time -= 1s;
   archive_entry_set_mtime(entry, time / 1s, std::abs((time % 1s).count()));
 }
 
-Duration time_of(archive_entry* entry) {
+// Where the value of the last `mtime` begins, in an entry's headers. An extended header is a block of type
+// `x`, and then records of the form "LENGTH KEY=VALUE\n".
+size_t find_time(std::string_view headers) {
+  constexpr size_t kSizeAt = 124, kSizeDigits = 12, kTypeAt = 156;
+  constexpr std::string_view kKey = " mtime=";
+  size_t found = std::string_view::npos;
+  for (size_t at = 0, size = 0; at + kTarBlock < headers.size();) {
+    const char type = headers[at + kTypeAt];
+    const std::string_view digits = headers.substr(at + kSizeAt, kSizeDigits);
+    if (std::from_chars(digits.begin(), digits.end(), size, 8).ec != std::errc() || size > headers.size())
+      break;
+    at += kTarBlock;
+    for (std::string_view records = headers.substr(at, type == 'x' ? size : 0); !records.empty();) {
+      size_t length = 0;
+      const char* key = std::from_chars(records.begin(), records.end(), length).ptr;
+      if (length == 0 || length > records.size()) break;
+      if (std::string_view(key, records.end()).starts_with(kKey)) found = key + kKey.size() - headers.data();
+      records.remove_prefix(length);
+    }
+    at += (size + kTarBlock - 1) / kTarBlock * kTarBlock;
+  }
+  return found;
+}
+
+Duration time_of(archive_entry* entry, const std::function<std::string()>& read_headers) {
   const Duration whole = since_epoch({archive_entry_mtime(entry), 0});
   const Duration fraction(archive_entry_mtime_nsec(entry));
   if (const auto text = attribute(entry, kTimeAttribute); text && whole == -1s) {
     int64_t exact = 0;
     if (std::from_chars(text->begin(), text->end(), exact).ec == std::errc()) return Duration(exact);
+  }
+  if (whole == 0s && fraction != 0s) {
+    const std::string headers = read_headers();
+    if (const size_t at = find_time(headers); at < headers.size() && headers[at] == '-') return -fraction;
   }
   return whole < 0s ? whole - fraction : whole + fraction;
 }
@@ -136,6 +155,19 @@ std::string text_or_empty(const char* text) { return text != nullptr ? text : ""
 
 }  // namespace
 
+la_ssize_t TarWriter::Output::take(archive* /*writer*/, void* self, const void* bytes, size_t size) {
+  static_cast<Output*>(self)->unwritten.append(static_cast<const char*>(bytes), size);
+  return static_cast<la_ssize_t>(size);
+}
+
+Result<void> TarWriter::Output::write_out(size_t at_least) {
+  if (unwritten.size() < at_least) return {};
+  if (!write_all(descriptor, unwritten))
+    return fail(Code::io, fmt::format("cannot write the tar stream: {}", std::strerror(errno)));
+  unwritten.clear();
+  return {};
+}
+
 Result<TarWriter> TarWriter::open(int descriptor) {
   Archive archive(archive_write_new(), [](struct archive* unfinished) {
     archive_write_fail(unfinished);
@@ -143,10 +175,9 @@ Result<TarWriter> TarWriter::open(int descriptor) {
   });
   archive_write_set_format_pax(archive.get());
   archive_write_set_options(archive.get(), "xattrheader=SCHILY");
-  archive_write_set_bytes_per_block(archive.get(), kBufferSize);
-  archive_write_set_bytes_in_last_block(archive.get(), kTarBlock);
-  auto output = std::make_unique<int>(descriptor);
-  if (archive_write_open(archive.get(), output.get(), nullptr, write_block, nullptr) != ARCHIVE_OK)
+  archive_write_set_bytes_per_block(archive.get(), 0);
+  auto output = std::make_unique<Output>(descriptor);
+  if (archive_write_open(archive.get(), output.get(), nullptr, Output::take, nullptr) != ARCHIVE_OK)
     return cannot_write(archive);
   return TarWriter(std::move(output), std::move(archive));
 }
@@ -176,14 +207,22 @@ Result<void> TarWriter::begin(const TarEntry& entry) {
     for (const auto& [offset, size] : *entry.data) add(offset, size);
     if (entry.data->empty()) add(entry.size, 0);
   }
+  if (archive_write_finish_entry(archive_.get()) != ARCHIVE_OK) return cannot_write(archive_);
+  std::string& unwritten = output_->unwritten;
+  const size_t start = unwritten.size();
   if (!write_header(archive_.get(), header.get(), entry)) return cannot_write(archive_);
-  return {};
+  if (is_in_last_second_of_1969(Duration(entry.modified))) {
+    const size_t at = find_time(std::string_view(unwritten).substr(start));
+    WICK_CHECK(at != std::string_view::npos);
+    unwritten.replace(start + at, 2, "-0");
+  }
+  return output_->write_out(kBufferSize);
 }
 
 Result<void> TarWriter::write(std::string_view bytes) {
   if (archive_write_data(archive_.get(), bytes.data(), bytes.size()) != std::ssize(bytes))
     return cannot_write(archive_);
-  return {};
+  return output_->write_out(kBufferSize);
 }
 
 // libarchive must be given a hole's bytes, but does not look at them.
@@ -196,11 +235,18 @@ Result<void> TarWriter::skip(uint64_t size) {
 
 Result<void> TarWriter::finish() {
   if (archive_write_close(archive_.get()) != ARCHIVE_OK) return cannot_write(archive_);
-  return {};
+  return output_->write_out(0);
+}
+
+std::string_view TarReader::Input::headers_in_buffer() const {
+  if (!headers_from) return {};
+  return std::string_view(buffer.data(), size - buffer_from)
+      .substr(std::max<int64_t>(*headers_from - buffer_from, 0));
 }
 
 la_ssize_t TarReader::Input::read(archive* reader, void* self, const void** bytes) {
   Input& input = *static_cast<Input*>(self);
+  input.earlier_headers += input.headers_in_buffer();
   const ssize_t got = read_some(input.descriptor, input.buffer);
   if (got < 0) {
     archive_set_error(reader, errno, "%s", std::strerror(errno));
@@ -208,7 +254,7 @@ la_ssize_t TarReader::Input::read(archive* reader, void* self, const void** byte
   }
   const size_t last = std::string_view(input.buffer.data(), got).find_last_not_of('\0');
   if (last != std::string_view::npos) input.zeros_from = input.size + static_cast<int64_t>(last) + 1;
-  input.size += got;
+  input.buffer_from = std::exchange(input.size, input.size + got);
   *bytes = input.buffer.data();
   return got;
 }
@@ -224,7 +270,18 @@ Result<TarReader> TarReader::open(int descriptor) {
 
 Result<std::optional<TarEntry>> TarReader::next() {
   archive_entry* header = nullptr;
+  if (!input_->headers_from) {
+    if (archive_read_data_skip(archive_.get()) != ARCHIVE_OK) return cannot_read(reason(archive_));
+    input_->headers_from = archive_filter_bytes(archive_.get(), 0);
+  }
   const int status = archive_read_next_header(archive_.get(), &header);
+  const std::string_view in_buffer = input_->headers_in_buffer();
+  const std::string earlier = std::exchange(input_->earlier_headers, {});
+  const size_t length = archive_filter_bytes(archive_.get(), 0) - *input_->headers_from;
+  const auto read_headers = [&] {
+    return (earlier + std::string(in_buffer.substr(0, length))).substr(0, length);
+  };
+  input_->headers_from.reset();
   if (status == ARCHIVE_EOF) {
     // libarchive also says this of a stream that was cut between two entries, or after an extended header.
     const int64_t end = archive_filter_bytes(archive_.get(), 0);
@@ -248,7 +305,7 @@ Result<std::optional<TarEntry>> TarReader::next() {
       type,
       static_cast<uint64_t>(archive_entry_size(header)),
       archive_entry_perm(header),
-      time_of(header).count(),
+      time_of(header, read_headers).count(),
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
       is_sealed(header),
       link_rights_of(header),

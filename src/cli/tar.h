@@ -55,10 +55,19 @@ class TarWriter {
   Result<void> finish();
 
  private:
-  TarWriter(std::unique_ptr<int> descriptor, Archive archive)
-      : descriptor_(std::move(descriptor)), archive_(std::move(archive)) {}
+  struct Output {
+    static ssize_t take(archive* writer, void* self, const void* bytes, size_t size);
+    // Does nothing while it has fewer bytes than that.
+    Result<void> write_out(size_t at_least);
 
-  std::unique_ptr<int> descriptor_;
+    int descriptor;
+    std::string unwritten = {};
+  };
+
+  TarWriter(std::unique_ptr<Output> output, Archive archive)
+      : output_(std::move(output)), archive_(std::move(archive)) {}
+
+  std::unique_ptr<Output> output_;
   Archive archive_;
 };
 
@@ -78,11 +87,15 @@ class TarReader {
  private:
   struct Input {
     static ssize_t read(archive* reader, void* self, const void** bytes);
+    std::string_view headers_in_buffer() const;
 
     int descriptor;
     std::vector<char> buffer;
     int64_t size = 0;        // What has been read so far.
     int64_t zeros_from = 0;  // Where the zeros at the end of that begin.
+    int64_t buffer_from = 0;
+    std::optional<int64_t> headers_from = 0;  // While an entry's headers are being read.
+    std::string earlier_headers = {};         // The part of those that has left the buffer.
   };
 
   TarReader(std::unique_ptr<Input> input, Archive archive)

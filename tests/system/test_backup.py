@@ -6,7 +6,7 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-from cluster import ClusterTest, known_bug
+from cluster import ClusterTest
 
 
 def tar_with_hard_link(original: str, link: str) -> bytes:
@@ -65,15 +65,30 @@ class Backup(ClusterTest):
         with tarfile.open(fileobj=io.BytesIO(self.cluster.run("export", "/old").stdout)) as tar:
             self.assertEqual(tar.getmember("./scan").mtime, header.mtime)
 
-    @known_bug("libarchive has no negative time whose whole part is 0")
     def test_so_does_one_in_the_last_second_of_1969(self) -> None:
+        times = {"before": -0.5, "after": 0.5, "named\n14 mtime=-0.5\n\u00e9": 0.25, "early": -1.5}
+        # The headers of these lie at many offsets from the end of a pipe's buffer.
+        times |= {f"{number}-{'n' * 200}": -0.125 for number in range(300)}
+        stream = io.BytesIO()
+        with tarfile.open(fileobj=stream, mode="w") as tar:
+            for number, (name, time) in enumerate(times.items()):
+                header = tarfile.TarInfo(name)
+                header.mtime, header.size = time, number * 97
+                tar.addfile(header, io.BytesIO(bytes(header.size)))
+        self.cluster.run("import", "-", "/eve", input=stream.getvalue())
+        listed = self.cluster.json("ls", "/eve")
+        self.assertEqual({entry["name"]: entry["modified"] / 1e9 for entry in listed}, times)
+        with tarfile.open(fileobj=io.BytesIO(self.cluster.run("export", "/eve").stdout)) as tar:
+            self.assertEqual({each.name[2:]: each.mtime for each in tar if each.isfile()}, times)
+
+    def test_such_a_time_in_an_export_of_0_4_0_is_kept(self) -> None:
         stream = io.BytesIO()
         with tarfile.open(fileobj=stream, mode="w") as tar:
             header = tarfile.TarInfo("scan")
-            header.mtime = -0.5
+            header.mtime, header.pax_headers = -1, {"SCHILY.xattr.user.wick.nanoseconds": "-500000000"}
             tar.addfile(header)
-        self.cluster.run("import", "-", "/eve", input=stream.getvalue())
-        self.assertEqual(self.cluster.json("stat", "/eve/scan")["modified"], -500_000_000)
+        self.cluster.run("import", "-", "/earlier", input=stream.getvalue())
+        self.assertEqual(self.cluster.json("stat", "/earlier/scan")["modified"], -500_000_000)
 
     def test_a_tree_comes_back_whole_in_another_cluster(self) -> None:
         top = self.make_tree("original")
