@@ -26,7 +26,6 @@ constexpr Duration kMostExcused = 30s;
 // At most this many processors that are not overdue are probed in one tick. A new leader has enough
 // handshakes to do, and the rest send pulses anyway.
 constexpr int kMostEarlyProbes = 32;
-constexpr size_t kMaxProcessors = 20'000;
 constexpr int kEarlierPorts = 8;
 
 std::string in_use(const Processor& holder) {
@@ -257,10 +256,7 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
   WICK_TRY(require_life(boot, port, from));
   Processor* processor = pool_.find(boot.name());
   if (processor == nullptr) {
-    if (pool_.all().size() >= kMaxProcessors) {
-      return fail(Code::no_space, fmt::format("the pool takes {} processors; reuse a name", kMaxProcessors));
-    }
-    processor = &pool_.add(boot.name());
+    processor = WICK_TRY(pool_.add(boot.name()));
   } else if (new_from_fleet && processor->port != port && !processor->record.down() &&
              processor->record.pool_pass() == pool_pass.wire() &&
              processor->record.address() != from.packed()) {

@@ -90,11 +90,42 @@ Result<void> Pool::tag(const proto::Tagging& tagging) {
   return {};
 }
 
-Processor& Pool::add(const std::string& name) {
-  stored::Processor record;
-  record.set_id(processors_.size() + 1);
+// The places are taken in turn. An administrator's tags and drains are given up only with an expulsion.
+Processor* Pool::find_gone() {
+  for (size_t tried = 0; tried < processors_.size(); ++tried) {
+    last_replaced_ = last_replaced_ % processors_.size() + 1;
+    Processor& processor = at(last_replaced_);
+    const stored::Processor& record = processor.record;
+    const bool has_settings = record.draining() || !record.tags().empty();
+    if (record.down() && processor.epochs.empty() && (record.expelled() || !has_settings)) return &processor;
+  }
+  return nullptr;
+}
+
+Result<Processor*> Pool::add(const std::string& name) {
+  if (processors_.size() < kMaxProcessors) {
+    stored::Processor record;
+    record.set_id(processors_.size() + 1);
+    record.mutable_boot()->set_name(name);
+    return &enter(std::move(record));
+  }
+  Processor* gone = find_gone();
+  if (gone == nullptr) {
+    return fail(
+        Code::no_space,
+        fmt::format("the pool takes {} processors, counting those that are down but tagged or drained",
+                    kMaxProcessors));
+  }
+  // Fences go by the id, so the record keeps what it says of those, as it would for a new boot.
+  stored::Processor record = gone->record;
+  ids_.erase(record.boot().name());
+  record.clear_boot();
+  record.clear_earlier_ports();
+  record.clear_tags();
+  record.clear_draining();
   record.mutable_boot()->set_name(name);
-  return enter(std::move(record));
+  gone->succeeded = gone->failed = 0;
+  return &enter(std::move(record));
 }
 
 void Pool::change_machine(uint32_t ip, const std::function<void(Machine&)>& change) {

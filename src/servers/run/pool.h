@@ -16,6 +16,7 @@ namespace wick::run {
 
 class Job;
 
+inline constexpr size_t kMaxProcessors = 20'000;
 inline constexpr uint32_t kMaxServices = 16;  // On one processor.
 inline constexpr uint32_t kExtraSlots = 4;    // On each processor. See extra_queue.h.
 
@@ -106,7 +107,8 @@ class Pool {
   Processor& at(uint64_t id) { return processors_.at(id); }
   Processor* find(const std::string& name);
   Result<Processor*> named(const std::string& name);
-  Processor& add(const std::string& name);
+  // In a full pool, the name takes the place of one that has gone.
+  Result<Processor*> add(const std::string& name);
 
   // After any change to a processor. `save` is for changes to its record.
   void update(Processor& processor);
@@ -173,6 +175,7 @@ class Pool {
   void list_by_tag(Processor& processor);
   void change_machine(uint32_t ip, const std::function<void(Machine&)>& change);
   Processor& enter(stored::Processor record);
+  Processor* find_gone();
 
   Journal& journal_;
   std::map<uint64_t, Processor> processors_;
@@ -185,6 +188,7 @@ class Pool {
   std::map<std::string, std::map<Rank, Processor*>>
       up_by_tag_;  // By extra slots in use. All have the empty tag.
   uint64_t uses_ = 0;
+  uint64_t last_replaced_ = 0;
 };
 
 }  // namespace wick::run
