@@ -262,16 +262,15 @@ void sync() noexcept {
   syscall(SYS_close, root);
 }
 
-// Linux's own lock is taken too, since it is the only one that the job's static programs heed.
+// Linux's own lock is taken too, since it is the only one for a file.
 int flock(int descriptor, int how) noexcept {
-  WICK_NEXT(flock);
-  if ((*next)(descriptor, how) != 0) return -1;
+  if (syscall(SYS_flock, descriptor, how, wick::kLibrarysLock) != 0) return -1;
   struct statx file;
   if (!is_in_name_space(descriptor, file).value_or(false) || !S_ISDIR(file.stx_mode) ||
       syscall(SYS_ioctl, descriptor, wick::kLockFolder + (how & wick::kFlockBits), 0) == 0)
     return 0;
   const int error = errno;
-  (*next)(descriptor, LOCK_UN);
+  syscall(SYS_flock, descriptor, LOCK_UN, wick::kLibrarysLock);
   return refuse(error);
 }
 

@@ -13,5 +13,8 @@ inline constexpr unsigned kConfirmLocks = _IO('W', 0xc6);
 // An `ioctl` on a folder. The second argument of `flock` is added to it.
 inline constexpr unsigned kLockFolder = _IO('W', 0xd0);
 inline constexpr unsigned kFlockBits = 0xf;
+// The third argument of the preloaded library's own `flock`, which a job's filter of system calls lets
+// through.
+inline constexpr unsigned long kLibrarysLock = 0x7769'636b'6c6f'636b;
 
 }  // namespace wick

@@ -1,6 +1,8 @@
 """Processes that wait for each other's locks, and locks on folders."""
 
+import fcntl
 import select
+import subprocess
 from pathlib import Path
 
 from cluster import eventually
@@ -60,6 +62,27 @@ class Deadlocks(MountTest):
         self.job("! flock -w .2 -s . true")
         self.assertEqual(holder("os.close(d)"), "ok")
         self.job("flock -n . true")
+
+    def test_a_static_program_is_refused_a_folders_lock_which_would_exclude_nobody(self):
+        program = r"""
+            #include <errno.h>
+            #include <fcntl.h>
+            #include <stdio.h>
+            #include <sys/file.h>
+            int main(int count, char** paths) {
+              for (int at = 1; at < count; ++at) {
+                const int refused = flock(open(paths[at], O_RDONLY), LOCK_EX | LOCK_NB);
+                puts(!refused ? "locked" : errno == ENOLCK ? "ENOLCK" : errno == EAGAIN ? "taken" : "other");
+              }
+            }"""
+        subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=program, text=True,
+                       check=True)
+        shell("touch free held", self.a)
+        with open(self.b / "held") as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            self.job("./static . /wick /tmp free held > said")
+        self.assertEqual((self.b / "said").read_text().split(),
+                         ["ENOLCK", "ENOLCK", "locked", "locked", "taken"])
 
     def test_frames_that_count_under_a_folders_lock_lose_nothing(self):
         (self.a / "count").write_text("0")

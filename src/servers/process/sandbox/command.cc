@@ -61,7 +61,9 @@ Result<void> get_ready(const Template& shared, const CommandDescriptors& descrip
   WICK_TRY(must(close_range(3, ~0U, CLOSE_RANGE_CLOEXEC), "close descriptors"));
   setsid();
   ask_for_slice(kUsualSlice);
-  return drop_privileges(shared);
+  WICK_TRY(drop_privileges(shared));
+  const Descriptor raw_locks = WICK_TRY(shared.locking_filter.load_with_listener());
+  return send_note(descriptors.keeper, {.kind = Note::Kind::ready}, {raw_locks.get()});
 }
 
 Result<void> pin(const Template& shared, const proto::Plan& plan) {
@@ -134,7 +136,6 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   if (const Result<void> ready = get_ready(shared, descriptors); !ready) {
     give_up(descriptors.keeper, Note::failure(ready.error().message));
   }
-  if (!send_note(descriptors.keeper, {.kind = Note::Kind::ready})) _exit(kCannotRun);
   const std::optional<Received> start = receive_note(descriptors.keeper);
   if (!start) _exit(kCannotRun);
   if (const auto loaded = start->note.value == 0 ? Result<void>() : shared.metering_filter.load(); !loaded) {

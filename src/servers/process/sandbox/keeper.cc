@@ -32,6 +32,7 @@
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
+#include "servers/process/sandbox/raw_locks.h"
 #include "servers/process/sandbox/reservation.h"
 #include "servers/process/sandbox/signals.h"
 #include "servers/process/sandbox/temporary_folders.h"
@@ -164,11 +165,14 @@ class Keeper {
   // Returns once every process has gone.
   Result<void> watch() {
     while (!reap()) {
-      std::array<pollfd, 3> sources{
-          {{socket_, POLLIN}, {child_signals_.get(), POLLIN}, {last_moment_.get(), POLLIN}}};
+      std::array<pollfd, 4> sources{{{socket_, POLLIN},
+                                     {child_signals_.get(), POLLIN},
+                                     {last_moment_.get(), POLLIN},
+                                     {raw_locks_.get(), POLLIN}}};
       const int usual = meter_ || status_ ? kMeterMilliseconds : -1;
       const int pause = leftovers_ ? static_cast<int>(leftovers_->pause().count()) : usual;
       poll(sources.data(), sources.size(), meter_ ? std::min(pause, usual) : pause);
+      if ((sources[3].revents & POLLIN) != 0) judge_raw_lock(raw_locks_.get());
       if (sources[0].revents != 0) {
         const std::optional<Received> order = receive_note(socket_);
         if (!order) _exit(0);
@@ -206,7 +210,8 @@ class Keeper {
     child_signals_ = Descriptor(signalfd(-1, &children, SFD_CLOEXEC | SFD_NONBLOCK));
     WICK_TRY(must(child_signals_.get(), "watch for signals"));
 
-    WICK_TRY(expect_note(command_socket_.get(), Note::Kind::ready));
+    Received ready = WICK_TRY(expect_note(command_socket_.get(), Note::Kind::ready));
+    if (!ready.descriptors.empty()) raw_locks_ = std::move(ready.descriptors.front());
     return {};
   }
 
@@ -367,6 +372,7 @@ class Keeper {
   Descriptor plan_;
   Descriptor command_socket_;
   Descriptor child_signals_;
+  Descriptor raw_locks_;
   Descriptor last_moment_;  // A timer.
   pid_t command_ = 0;
   std::optional<int> status_;

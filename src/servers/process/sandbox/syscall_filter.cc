@@ -7,10 +7,12 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <memory>
 #include <optional>
 
+#include "protocol/saving.h"
 #include "servers/process/sandbox/system.h"
 
 namespace wick::process {
@@ -29,9 +31,12 @@ constexpr const char* kMissing[] = {"clone3", "io_uring_setup", "io_uring_enter"
 class Rules {
  public:
   void answer(const char* call, int error, std::optional<scmp_arg_cmp> when = std::nullopt) {
-    failed_ |=
-        seccomp_rule_add_array(context_.get(), SCMP_ACT_ERRNO(error), seccomp_syscall_resolve_name(call),
-                               when ? 1 : 0, when ? &*when : nullptr) != 0;
+    act(call, SCMP_ACT_ERRNO(error), when);
+  }
+
+  void act(const char* call, uint32_t action, std::optional<scmp_arg_cmp> when) {
+    failed_ |= seccomp_rule_add_array(context_.get(), action, seccomp_syscall_resolve_name(call),
+                                      when ? 1 : 0, when ? &*when : nullptr) != 0;
   }
 
   Result<SyscallFilter> compile() const {
@@ -80,11 +85,25 @@ Result<SyscallFilter> SyscallFilter::for_metered_job() {
   return rules.compile();
 }
 
-Result<void> SyscallFilter::load() const {
+Result<SyscallFilter> SyscallFilter::for_raw_locks() {
+  Rules rules;
+  rules.act("flock", SCMP_ACT_NOTIFY, scmp_arg_cmp{2, SCMP_CMP_NE, kLibrarysLock, 0});
+  return rules.compile();
+}
+
+Result<void> SyscallFilter::load() const { return must(WICK_TRY(install(0)), "filter system calls"); }
+
+Result<Descriptor> SyscallFilter::load_with_listener() const {
+  Descriptor listener(WICK_TRY(install(SECCOMP_FILTER_FLAG_NEW_LISTENER)));
+  WICK_TRY(!listener && errno == EBUSY ? load() : must(listener.get(), "listen to system calls"));
+  return listener;
+}
+
+Result<int> SyscallFilter::install(unsigned flags) const {
   const sock_fprog program{static_cast<uint16_t>(program_.size() / sizeof(sock_filter)),
                            reinterpret_cast<sock_filter*>(const_cast<char*>(program_.data()))};
   WICK_TRY(must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges"));
-  return must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), "filter system calls");
+  return static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program));
 }
 
 }  // namespace wick::process

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "platform/linux/descriptor.h"
 #include "wick/error.h"
 
 namespace wick::process {
@@ -16,14 +17,21 @@ class SyscallFilter {
   static Result<SyscallFilter> for_pinned_job();
   // For a job whose memory is measured without a cgroup. Secret memory passes for a mapped file.
   static Result<SyscallFilter> for_metered_job();
+  // See raw_locks.h.
+  static Result<SyscallFilter> for_raw_locks();
 
   SyscallFilter() = default;
   explicit SyscallFilter(std::string program) : program_(std::move(program)) {}
 
   // For this process and all that it starts.
   Result<void> load() const;
+  // Gives the descriptor at which its calls wait. Inside a container that listens to calls itself, Linux
+  // allows no second one, and they give `ENOSYS`.
+  Result<Descriptor> load_with_listener() const;
 
  private:
+  Result<int> install(unsigned flags) const;
+
   std::string program_;
 };
 

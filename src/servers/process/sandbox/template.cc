@@ -14,6 +14,7 @@ Result<Template> Template::build(const LauncherOptions& options, const GpuFiles&
   made.filter = WICK_TRY(SyscallFilter::for_every_job());
   made.pinning_filter = WICK_TRY(SyscallFilter::for_pinned_job());
   made.metering_filter = WICK_TRY(SyscallFilter::for_metered_job());
+  made.locking_filter = WICK_TRY(SyscallFilter::for_raw_locks());
   WICK_TRY(made.refresh(options));
   WICK_TRY(
       must(sethostname(options.host_name.data(), std::min<size_t>(options.host_name.size(), HOST_NAME_MAX)),

@@ -26,6 +26,7 @@ struct Template {
   SyscallFilter filter;
   SyscallFilter pinning_filter;
   SyscallFilter metering_filter;
+  SyscallFilter locking_filter;
 };
 
 }  // namespace wick::process
