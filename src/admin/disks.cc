@@ -56,6 +56,7 @@ Result<void> require_unseen_by_jobs(const Folder& folder, const std::string& pat
   std::error_code error;
   const Path real = std::filesystem::canonical(path, error);
   if (error || !path.starts_with('/')) return {};
+  WICK_TRY(require_private_place(real));
   for (const ListedNode& node : WICK_TRY(list_nodes(folder))) {
     if (node.role != Role::processor || !node_pid(folder, node.name)) continue;
     if (!WICK_TRY(process::MachineView::take(WICK_TRY(read_settings(folder)).jobs_see)).shows(real)) break;
@@ -81,6 +82,16 @@ std::string state_name(const DiskState& disk) {
   return name;
 }
 
+Result<void> require_private_place(const Path& path) {
+  std::error_code error;
+  const Path real = std::filesystem::weakly_canonical(path, error);
+  if (!WICK_TRY(process::MachineView::take({})).shows(real)) return {};
+  return fail(Code::denied,
+              fmt::format("{} lies among the installed programs, which all jobs on this machine are "
+                          "shown; keep a server's data elsewhere, such as in /srv or /var/lib",
+                          path.string()));
+}
+
 Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::string& server,
                               std::span<const std::string> paths, Instant deadline) {
   const ListedNode node = WICK_TRY(find_own_server(folder, server));
@@ -101,9 +112,8 @@ Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::
           const DiskState* disk = find_disk(storage, path);
           trouble =
               disk == nullptr || disk->trouble().empty() ? "" : path + " is listed, but " + disk->trouble();
-          // For a second, the state may be that of the disk that was there before. 0.3.0 gives no id.
-          return disk != nullptr && disk->state() == DiskState::WORKING &&
-                 (disk->id() == 0 || disk->id() == ids[path]);
+          // For a second, the state may be that of the disk that was there before.
+          return disk != nullptr && disk->state() == DiskState::WORKING && disk->id() == ids[path];
         });
       });
   return !awaited && !trouble.empty() ? fail(Code::incomplete, trouble) : unless_stopped(awaited);

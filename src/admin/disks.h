@@ -12,6 +12,9 @@ namespace wick {
 // Such as "working".
 std::string state_name(const proto::DiskState& disk);
 
+// For a new server's folder or disk. A processor hides only its own cluster folder's from its jobs.
+Result<void> require_private_place(const Path& path);
+
 // If the server runs, this returns once it uses them.
 Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::string& server,
                               std::span<const std::string> paths, Instant deadline);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "admin/departure.h"
+#include "admin/disks.h"
 #include "admin/fleets.h"
 #include "admin/membership.h"
 #include "admin/rekey.h"
@@ -180,6 +181,7 @@ Result<void> found_command(Command& command) {
   command.parse();
   check_name_word(command, name);
   const Folder& folder = command.folder();
+  WICK_TRY(require_private_place(folder.path));
   WICK_TRY(require_owner(folder));
   const Descriptor turn = WICK_TRY(lock_folder(folder));
 
@@ -275,6 +277,7 @@ Result<void> join_command(Command& command) {
   if (ticket.fleet) ticket.name = name.value_or(host_name());
   check_name_word(command, ticket.name);
   if (ticket.role == Role::processor) WICK_TRY(process::check_sandbox());
+  if (ticket.role == Role::server && !rekeyed) WICK_TRY(require_private_place(command.folder().path));
   WICK_TRY(require_owner(command.folder()));
   const Descriptor turn = WICK_TRY(lock_folder(command.folder()));
   if (!rekeyed) WICK_TRY(check_cluster(command.folder(), ticket));

@@ -261,14 +261,25 @@ class SettingsTest(ClusterTest):
 
     def test_a_servers_further_disks_are_hidden(self):
         self.expect_a_job_to_work(["--map-root-user"], f"""
-            mount -t tmpfs tmpfs /opt; mkdir /opt/first /opt/late; echo > /opt/tool; echo > /opt/late/label
-            export WICK_DIR=/opt/cluster; {self.JOB}
-            seen() {{ wick run -- find /opt -type f 2> /dev/null | sort | xargs; }}
-            wick disk add s0 /opt/first 2>&1 | grep -q 'stop p0'
-            (wick node stop p0; wick disk add s0 /opt/first; wick node start p0) > /dev/null
-            test "$(seen)" = "/opt/late/label /opt/tool"
-            sed -i 's|^disks = .|&"/opt/late", |' $WICK_DIR/nodes/s0/disks.toml
-            test "$(seen)" = /opt/tool""")
+            mount -t tmpfs tmpfs /srv; mkdir /srv/first /srv/late; echo > /srv/tool; echo > /srv/late/label
+            export WICK_DIR=/srv/cluster; wick up --processors 1 > /dev/null
+            echo 'jobs_see = ["/srv"]' >> $WICK_DIR/wick.toml; wick node restart p0 > /dev/null; {self.JOB}
+            seen() {{ wick run -- find /srv -type f 2> /dev/null | sort | xargs; }}
+            wick disk add s0 /srv/first 2>&1 | grep -q 'stop p0'
+            (wick node stop p0; wick disk add s0 /srv/first; wick node start p0) > /dev/null
+            test "$(seen)" = "/srv/late/label /srv/tool"
+            sed -i 's|^disks = .|&"/srv/late", |' $WICK_DIR/nodes/s0/disks.toml
+            test "$(seen)" = /srv/tool""")
+
+    def test_no_server_is_put_where_another_folders_jobs_would_see_it(self):
+        self.expect_a_job_to_work(["--map-root-user"], f"""
+            for each in /srv /opt; do mount -t tmpfs tmpfs $each; done; mkdir /opt/disk; ln -s /opt /srv/link
+            {self.JOB}; wick ticket server s3 /srv/ticket > /dev/null; wick node stop p0 > /dev/null
+            refused() {{ (! wick "$@" 2>&1) | grep -q 'lies among the installed programs'; }}
+            refused disk add s0 /opt/disk
+            WICK_DIR=/opt/first refused found --no-start --address 127.0.0.1
+            WICK_DIR=/srv/link/second refused join /srv/ticket --no-start
+            test "$(find /opt -mindepth 1)" = /opt/disk""")
 
     def test_a_site_cannot_show_what_jobs_have_their_own_of(self):
         cluster = self.new_cluster().up()
