@@ -106,6 +106,7 @@ std::vector<Witness> ask_nodes(Survey& survey, Observer& observer, Duration pati
     row.waiting_for = status->waiting_for();
     row.version = status->version();
     row.protocol = status->newest_protocol();
+    row.caution = status->caution();
     if (status->cluster_protocol() > survey.protocol.value_or(0))
       survey.protocol = status->cluster_protocol();
     row.retiring = status->retiring();

@@ -25,6 +25,7 @@ struct Survey {
     std::optional<uint32_t> protocol;  // The newest that its release has.
     // These fields apply only to servers.
     bool retiring = false;
+    std::string caution;  // As in `NodeStatus`.
     std::optional<uint64_t> files_to_move;
     std::vector<std::string> leads;
     DiskSpace disk;  // Of all that take files, together.

@@ -48,7 +48,9 @@ std::string plan_text(const RecoveryPlan& plan) {
   if (!plan.groups[kRunGroup].whole)
     text += "unfinished jobs may have run since, so they are paused until `wick resume`\n";
   if (!std::ranges::all_of(std::span(plan.groups).subspan(kFirstNameGroup), &RecoveryPlan::Group::whole))
-    text += "running tasks may have lost what they saved, so they end as lost\n";
+    text +=
+        "running tasks may have lost what they saved, so they end as lost\n"
+        "a symlink or link that was moved under 0.3.0 or earlier can vanish, and `wick fsck` cannot tell\n";
   for (const auto& [ip, wall_time] : plan.witnesses)
     text += fmt::format("{} has seen changes until {}, which are missing\n", Address{ip}.ip_text(),
                         time_text(wall_time));

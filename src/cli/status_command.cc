@@ -42,6 +42,7 @@ Json json_of(const Survey& survey) {
     for (const proto::DiskState& disk : node.disks) disks.push_back(json_of(disk));
     nodes.back().update({{"retiring", node.retiring},
                          {"checking", node.is_checking},
+                         {"caution", printable(node.caution)},
                          {"disk_total", node.disk.total},
                          {"disk_free", node.disk.free},
                          {"disks", disks}});
@@ -115,6 +116,10 @@ std::string text_of(const Survey& survey, bool all) {
     }
   }
   if (left_out > 0) text += fmt::format("and {} more that are up; --all lists them\n", left_out);
+  for (const Survey::Node& node : survey.nodes) {
+    if (!node.caution.empty())
+      text += fmt::format("warning: {}: {}\n", printable(node.name), printable(node.caution));
+  }
   text += versions_in(survey);
 
   std::vector<std::string> leaderless;

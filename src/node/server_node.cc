@@ -160,6 +160,7 @@ std::string ServerNode::waiting_for() {
 Result<proto::NodeStatus> ServerNode::status(Call& call, const proto::Nothing& nothing) {
   proto::NodeStatus all = WICK_TRY(Node::status(call, nothing));
   if (serving_) all.set_cluster_protocol(replicas_->version());
+  if (serving_) all.set_caution(std::string(replicas_->caution()));
   all.set_retiring(serving_ && state() == proto::ServerRecord::RETIRING);
   for (GroupId id = 0; serving_ && id < replicas_->groups(); ++id) {
     const GroupStatus status = replicas_->status(id);

@@ -9,9 +9,8 @@
 
 namespace wick {
 
-// Releases before this version kept none in their groups, and cannot run beside later ones.
-inline constexpr ProtocolVersion kFirstClusterVersion = 4;
-
+// Every new command has at least the oldest version that the build speaks. The gates up to that one remain
+// only for what earlier releases have stored and logged.
 enum class Gate : ProtocolVersion {
   // No command holds anything unknown. Earlier leaders logged whatever a client had added to its request.
   checked_commands = 4,
@@ -21,28 +20,24 @@ enum class Gate : ProtocolVersion {
   handovers = 5,
   // A transaction holds up to `kMostNamedTogether` names of one directory.
   outputs_with_journals = 5,
-  // An outdated mark records its attempt's other changes, and an intent its output's attributes.
-  trails_and_previews = 5,
   // An entry says whether it is a task's output, and any save clears the outdated marks that have a trail.
   outputs_as_moves = 6,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
-  // Servers ask each other about link sets, to check and mend them.
+  // A sweep tells the link sets of the entries that it erases.
   link_mending = 5,
-  // A renewal records the root of the new login.
-  renewed_roots = 5,
-  // A claim records its holder's pass, and a pending version is kept after its directory's revocation.
-  passes_in_claims = 5,
+  // A pending version is kept after its directory's revocation.
+  versions_outlast_revocations = 5,
   // A fleet does not admit a name or an address again that has been expelled from it.
   fleet_bans = 5,
   // An object's first generation depends on the numbers that its group has skipped.
   first_generations = 5,
-  // An account records which join has used its ticket.
-  repeatable_joins = 5,
   // A group records the times at which it was not served.
   breaks = 5,
-  // Servers act on what a recovery may have lost. It goes by their builds, since no group may have a leader.
-  doubts = 5,
+  // A server's log and store say whose they are, and its folder whether it is a copy.
+  signed_data = 5,
+  // The file of a job's log gets a first generation too.
+  generations_of_logs = 6,
   // A counted limit can count processors instead of tasks.
   limits_per_machine = 6,
   // A change carries the fences of the services' instances that made it, and a successor raises them.

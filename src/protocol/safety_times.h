@@ -33,8 +33,6 @@ static_assert(kLease < usable_part(kCacheLease), "a leader that may still read m
 inline constexpr Duration kRememberHolders = 10min;
 // A cache lease that is in use is renewed once less than this is left.
 inline constexpr Duration kRenewWhenLeft = 160ms;
-// A mount of release 0.3.0 can have the leader hold a change back for this long.
-inline constexpr Duration kLongestHold = 2s;
 // How long packaging/wick-sleep holds a pause back.
 inline constexpr Duration kSuspendHeldBack = 500ms;
 static_assert(kRenewWhenLeft + kHeartbeat < kShortestUsualCacheLease, "a new lease must not be due at once");

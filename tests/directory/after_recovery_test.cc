@@ -11,6 +11,7 @@
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/directory/keys.h"
+#include "servers/process/log_shipper.h"
 
 namespace wick::test {
 namespace {
@@ -117,6 +118,32 @@ TEST(AfterRecovery, TwoRestoresThatGiveOutOneNumberShareNoCapability) {
       ASSERT_EQ(lost.at(index).object, present.at(index).object);
       EXPECT_CODE(names.info(lost.at(index)), Code::bad_capability);
       EXPECT_OK(names.info(present.at(index)));
+    }
+  });
+}
+
+TEST(AfterRecovery, NorDoTheFilesOfTheirJobsLogs) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    // One of each group, since the client chooses the group.
+    const auto restore_and_save = [&] {
+      restore(cluster);
+      std::map<GroupId, Capability> first;
+      for (GroupId id = kFirstNameGroup; id < kFoundedGroups; ++id)
+        use_numbers_up(cluster, id, files::kSequenceKey, big_endian<uint64_t>);
+      while (first.size() < kFoundedGroups - kFirstNameGroup) {
+        proto::Log log;
+        must(process::save_log_as_file(cluster.client(), "text", log));
+        const Capability file = must(Capability::from_wire(log.file()));
+        first.emplace(group_of(file.object), file);
+      }
+      return first;
+    };
+    back_up(cluster);
+    const auto lost = restore_and_save();
+    for (const auto& [id, present] : restore_and_save()) {
+      ASSERT_EQ(lost.at(id).object, present.object);
+      EXPECT_CODE(names.info(lost.at(id)), Code::bad_capability);
+      EXPECT_OK(names.info(present));
     }
   });
 }

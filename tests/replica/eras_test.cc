@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "platform/random.h"
-#include "protocol/gates.h"
 #include "replica/rig.h"
 #include "support/seeds.h"
 
@@ -392,20 +391,6 @@ TEST(Eras, ARecoveryThatIsGivenAgainStillWarnsOfTheLoss) {
     rig.loop().sleep_for(2s);
     EXPECT_TRUE(must(rig.recover(up_to(2))).groups[kRunGroup].whole);
     EXPECT_EQ(rig.node(1).replicas->era_of_last_loss(kRunGroup), plan.era.number());
-  });
-}
-
-TEST(Eras, AServerOfAnEarlierReleaseCannotInheritALoss) {
-  Rig rig;
-  rig.first_release = {kFirstClusterVersion, kFirstClusterVersion};
-  rig.run(3, [&](Rig::Client&) {
-    for (const ServerId server : up_to(3)) rig.machine(server).remember_disk();
-    stop_all(rig);
-    for (const ServerId server : up_to(3)) restore_files(rig, server);
-    EXPECT_CODE(rig.recover(up_to(3)), Code::invalid);
-    stop_all(rig);
-    for (auto& node : rig.nodes()) node.versions = built_versions();
-    EXPECT_OK(rig.recover(up_to(3)));
   });
 }
 

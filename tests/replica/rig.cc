@@ -23,7 +23,10 @@ std::vector<proto::ServerRecord> records(const proto::ClusterMap& map) {
 
 }  // namespace
 
-Rig::Client::Client(Rig& rig, Loop& loop) : rig_(rig), kernel_(must(Kernel::open(loop, {}))) {
+Rig::Client::Client(Rig& rig, Loop& loop)
+    : rig_(rig),
+      kernel_(must(Kernel::open(
+          loop, {}, {.versions = VersionRange{rig.first_release.oldest, built_versions().newest}}))) {
   kernel_->set_resolver(&rig);
 }
 
@@ -95,7 +98,8 @@ void Rig::run(size_t founders, const std::function<void(Client&)>& body) {
     publish_roster();
     for (Node& node : nodes_) {
       node.machine->start([this, &node] {
-        must(Replicas::found(node.machine->loop(), node.machine->disk(), node.id, records(roster_)));
+        must(Replicas::found(node.machine->loop(), node.machine->disk(), node.id, records(roster_),
+                             node.versions.newest));
         start(node.id);
       });
     }

@@ -121,6 +121,26 @@ TEST_P(ClusterVersion, AReleaseThatIsTooOldTakesNoPartAndErasesNothing) {
   });
 }
 
+TEST(Founding, EveryGroupHasTheNewestVersionBeforeItsFirstEntry) {
+  const auto world = sim::World::create(1);
+  sim::Machine& machine = world->add_machine("s1");
+  std::set<uint32_t> found;
+  world->run([&] {
+    machine.start([&] {
+      proto::ServerRecord founder;
+      founder.set_id(1);
+      must(Replicas::found(machine.loop(), machine.disk(), founder.id(), {founder}));
+      replica::Reserve reserve(machine.loop(), machine.disk());
+      replica::SharedStore store(machine.loop(), machine.disk(), reserve, ReplicaLimits().cache_bytes);
+      must(store.open());
+      for (GroupId group = 0; group < kFoundedGroups; ++group)
+        found.insert(replica::read_applied(store, group).version());
+    });
+    world->loop().sleep_for(1s);
+  });
+  EXPECT_EQ(found, std::set<uint32_t>{built_versions().newest});
+}
+
 class Counting final : public StateMachine {
   Result<std::string> apply(Transaction& transaction, std::string_view /*command*/) override {
     transaction.put("versions",

@@ -61,7 +61,7 @@ class Studio {
   size_t running() const { return running_; }
   size_t processors_in(proto::ProcessorStatus::State state);
 
-  // As beside servers of 0.3.0, nothing then leads round a cut link.
+  // Nothing then leads round a cut link.
   void drop_bypasses();
 
   Instant now() { return cluster.loop().now(); }

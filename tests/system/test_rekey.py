@@ -36,6 +36,15 @@ def check(test: ClusterTest, cluster: Cluster) -> None:
 class OnOneMachine(ClusterTest):
     shape = None
 
+    def test_a_log_that_was_saved_after_a_recovery_outlasts_it(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        cluster.run("recover", "s0", "s1", "s2", "--yes")
+        cluster.run("status", "--wait")
+        cluster.run("wait", cluster.text("submit", "--", "seq", 100_000))
+        cluster.run("cluster", "rekey", "--yes")
+        [job] = cluster.json("jobs")["jobs"]
+        self.assertEqual(len(cluster.text("logs", job["capability"]).split()), 100_000)
+
     def test_the_data_stays_and_no_old_credential_works(self) -> None:
         cluster = self.new_cluster().up(processors=1)
         fill(cluster)

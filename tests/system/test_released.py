@@ -2,13 +2,14 @@
 
 import fcntl
 import json
+import re
 import shutil
 import tarfile
 import tempfile
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, ClusterTest, known_bug
+from cluster import Cluster, ClusterTest, eventually, known_bug
 from mounts import Mount, shell
 from released_data import RELEASED, SIZES, content, describe_tree
 from third_copies import await_third_copies
@@ -26,6 +27,9 @@ class Released(ClusterTest):
         cluster = self.new_cluster()
         with tarfile.open(RELEASED / f"{name}.tar.xz") as archive:
             archive.extractall(cluster.root)
+        # These would show that the files have been copied, and the servers would wait for `wick recover`.
+        for stamp in cluster.dir.glob("nodes/*/data/replica/original.stamp"):
+            stamp.unlink()
         return cluster
 
     def check_names_and_files(self, cluster: Cluster, w: wick.Connection, expected: Any) -> None:
@@ -87,6 +91,16 @@ class Released(ClusterTest):
         cluster.run(*task, "echo new > output")
         cluster.run(*task, "cat output")
 
+    def check_cautions(self, cluster: Cluster, name: str) -> None:
+        said = cluster.text("status", "--wait", "--timeout", 120)
+        warned = re.findall(r"^warning: (\w+): its data is from 0.3.0 or earlier", said, re.MULTILINE)
+        self.assertEqual(warned, [] if name.startswith("81d967d6") else ["s0", "s1", "s2"])
+
+        def has_newest_protocol() -> bool:
+            status = cluster.json("status")
+            return bool(status["protocol"] == status["nodes"][0]["protocol"])
+        eventually(has_newest_protocol)
+
     def check_opens_whole(self, name: str) -> None:
         cluster = self.unpack(name)
         expected = json.loads((cluster.dir / "expected.json").read_text())
@@ -94,7 +108,7 @@ class Released(ClusterTest):
         for path, time in json.loads((RELEASED / "folder-times.json").read_text()).get(name, {}).items():
             expected["tree"][path][5] = time
         cluster.run("up")
-        cluster.run("status", "--wait", "--timeout", 120)
+        self.check_cautions(cluster, name)
         w = wick.connect(cluster.dir)
         self.check_names_and_files(cluster, w, expected)
         self.check_work_in_progress(w, expected)
@@ -162,6 +176,17 @@ class Released(ClusterTest):
         started = cluster.run("node", "start", "s0", "--timeout", 3, status=None)
         self.assertIn(b"another server", started.stderr)
 
+    def test_a_renewal_records_a_new_root_as_soon_as_old_data_is_served(self) -> None:
+        cluster = self.unpack("1487993-stopped")
+        cluster.run("up")
+        cluster.run("rm", "-r", "/users/log")
+        cluster.run("mkdir", "/users/log")
+        cluster.run("user", "renew", "log")
+        root = cluster.json("stat", "/users/log")["capability"]
+        cluster.run("ls", root)
+        self.assertEqual(cluster.run("user", "remove", "log").stderr, b"")
+        cluster.error("ls", root)
+
     def check_those_that_replay_agree(self, name: str) -> None:
         cluster = self.unpack(name)
         cluster.run("up")
@@ -198,8 +223,17 @@ class Released(ClusterTest):
     def test_1487993_after_a_kill(self) -> None:
         self.check_opens_whole("1487993-killed")
 
+    def test_81d967d6_after_a_clean_stop(self) -> None:
+        self.check_opens_whole("81d967d6-stopped")
+
+    def test_81d967d6_after_a_kill(self) -> None:
+        self.check_opens_whole("81d967d6-killed")
+
     def test_632b966_with_a_log_that_only_one_server_had_applied(self) -> None:
         self.check_those_that_replay_agree("632b966-uneven")
 
     def test_1487993_with_a_log_that_only_one_server_had_applied(self) -> None:
         self.check_those_that_replay_agree("1487993-uneven")
+
+    def test_81d967d6_with_a_log_that_only_one_server_had_applied(self) -> None:
+        self.check_those_that_replay_agree("81d967d6-uneven")

@@ -35,7 +35,9 @@ class RestoredFolders(ClusterTest):
         self.assert_waits(cluster)
         cluster.run("fault", "kill", *FOUNDERS)
         self.assert_waits(cluster)
-        self.assertIn("may be lost", cluster.text("recover", *FOUNDERS, "--yes"))
+        said = cluster.text("recover", *FOUNDERS, "--yes")
+        self.assertIn("may be lost", said)
+        self.assertIn("a symlink or link that was moved under 0.3.0 or earlier can vanish", said)
         self.assertGreater(cluster.json("submit", "--paused", "--", "true")["id"], 1 << 30)
         # They are now the originals.
         cluster.run("fault", "kill", *FOUNDERS)

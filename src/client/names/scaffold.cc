@@ -11,7 +11,7 @@ namespace {
 constexpr int kRemovals = 3;
 constexpr std::string_view kPrefix = ".sealing-";
 constexpr size_t kDigits = 16;
-// Builders of 0.3.0 give no sign of life, and all their digits are random.
+// Copies that 0.3.0 has left have only random digits.
 constexpr std::string_view kPrefixWithSign = ".sealing-5ea1ed";
 
 std::string scaffold_name(uint64_t number) {

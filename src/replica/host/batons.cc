@@ -154,8 +154,6 @@ Baton Batons::give_back(const Baton& query) {
   held.set_given_back(true);
   Baton baton = held;
   baton.set_groups(held.reserved_groups());
-  // Release 0.3.0 shows no receipt.
-  if (query.receipt() == 0) held_.erase(found);
   return baton;
 }
 

@@ -4,12 +4,10 @@
 
 #include <algorithm>
 
-#include "protocol/gates.h"
-
 namespace wick::replica {
 
 void ClusterVersion::tell(Envelope& envelope) const {
-  envelope.set_newest_version(newest_);
+  envelope.set_newest_version(spoken_.newest);
   envelope.set_cluster_version(in_force_);
 }
 
@@ -22,7 +20,7 @@ void ClusterVersion::note(uint32_t version) { in_force_ = std::max(in_force_, ve
 
 void ClusterVersion::poll(const proto::ClusterMap& roster, bool hears_all) {
   // A roster with no version is only the list that this server started from.
-  had_by_all_ = hears_all && roster.version() > 0 ? newest_ : 0;
+  had_by_all_ = hears_all && roster.version() > 0 ? spoken_.newest : 0;
   for (const proto::ServerRecord& server : roster.servers()) {
     if (server.state() != proto::ServerRecord::GONE)
       had_by_all_ = std::min(had_by_all_, builds_[server.id()]);
@@ -30,7 +28,7 @@ void ClusterVersion::poll(const proto::ClusterMap& roster, bool hears_all) {
 }
 
 ProtocolVersion ClusterVersion::wanted() const {
-  return std::min<uint32_t>(std::max({uint32_t{kFirstClusterVersion}, in_force_, had_by_all_}), newest_);
+  return std::min<uint32_t>(std::max({uint32_t{spoken_.oldest}, in_force_, had_by_all_}), spoken_.newest);
 }
 
 std::string ClusterVersion::refusal() const {
@@ -38,7 +36,7 @@ std::string ClusterVersion::refusal() const {
   return fmt::format(
       "the cluster uses protocol version {}, and this release of Wick goes no further than {}; this server's "
       "data was left as it is, so install the release that the other servers have",
-      in_force_, newest_);
+      in_force_, spoken_.newest);
 }
 
 }  // namespace wick::replica

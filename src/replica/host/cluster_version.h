@@ -14,7 +14,7 @@ namespace wick::replica {
 
 class ClusterVersion {
  public:
-  ClusterVersion(ServerId self, ProtocolVersion newest) : newest_(newest), builds_{{self, newest}} {}
+  ClusterVersion(ServerId self, VersionRange spoken) : spoken_(spoken), builds_{{self, spoken.newest}} {}
 
   void tell(Envelope& envelope) const;
   void hear(const Envelope& envelope);
@@ -26,14 +26,14 @@ class ClusterVersion {
 
   // The highest that any group is known to have reached.
   uint32_t in_force() const { return in_force_; }
-  // What a leader should raise its group to.
+  // What a leader should raise its group to. Any server that it can reach has its own oldest version.
   ProtocolVersion wanted() const;
-  bool is_too_old() const { return in_force_ > newest_; }
+  bool is_too_old() const { return in_force_ > spoken_.newest; }
   // Says so, or is empty.
   std::string refusal() const;
 
  private:
-  ProtocolVersion newest_;
+  VersionRange spoken_;
   std::map<ServerId, uint32_t> builds_;  // The newest version of each.
   uint32_t in_force_ = 0;
   uint32_t had_by_all_ = 0;

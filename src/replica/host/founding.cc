@@ -10,7 +10,7 @@
 namespace wick {
 
 Result<void> Replicas::found(Loop& loop, Disk& disk, ServerId self,
-                             const std::vector<proto::ServerRecord>& founders) {
+                             const std::vector<proto::ServerRecord>& founders, ProtocolVersion version) {
   using namespace replica;
   if (!WICK_TRY(disk.list("replica")).empty()) {
     return fail(Code::exists, "this server already has data, so it cannot found a cluster");
@@ -20,7 +20,9 @@ Result<void> Replicas::found(Loop& loop, Disk& disk, ServerId self,
   Frame frame;
   for (GroupId group = 0; group < kFoundedGroups; ++group) {
     if (!among(placement[group], self)) continue;
-    states.push_back({applied_key(group), first_state(placement[group]).SerializeAsString()});
+    Applied first = first_state(placement[group]);
+    first.set_version(version);
+    states.push_back({applied_key(group), first.SerializeAsString()});
     LogRecord& record = *frame.add_records();
     record.set_group(group);
     record.set_trusted(true);

@@ -65,7 +65,7 @@ GroupState::GroupState(Loop& loop, SharedStore& store, GroupId group, const Repl
       group_(group),
       limits_(limits),
       lock_(loop, kAllShares),
-      newest_(limits.newest_version()),
+      newest_(limits.spoken().newest),
       repeated_(loop.counter("replica_replies_repeated_total")) {}
 
 Semaphore::Held GroupState::lock() { return lock_.acquire(kAllShares); }

@@ -35,7 +35,7 @@ struct MemberContext {
   Unheard unheard = {};
   uint64_t era = 0;
   int64_t era_began = 0;  // By the wall clock. 0 if that is unknown.
-  ClusterVersion version{self, limits.newest_version()};
+  ClusterVersion version{self, limits.spoken()};
   // Since then this server has run, and has kept hearing from every other.
   Instant whole_since = kNever;
   // The groups whose leaders say that a witness has stopped the cluster, each with that one's address.

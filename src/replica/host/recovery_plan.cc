@@ -7,7 +7,6 @@
 #include <ranges>
 #include <set>
 
-#include "protocol/gates.h"
 #include "replica/host/eras.h"
 #include "replica/raft/raft.h"
 #include "wick/threads.h"
@@ -171,20 +170,12 @@ Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span
   return RecoveryPlan::Group{group, source.record.name(), 2 * sound_voters >= newest->voters_size(), until};
 }
 
-Result<void> RecoveryPlanner::note_doubts(RecoveryPlan& plan, std::span<const Found* const> heirs) {
+void RecoveryPlanner::note_doubts(RecoveryPlan& plan, std::span<const Found* const> heirs) {
   for (const RecoveryPlan::Group& group : plan.groups) {
     uint64_t doubted = group.whole ? 0 : plan.era.number();
-    for (const Found* heir : heirs) {
-      doubted = std::max(doubted, doubted_in(heir->holdings->era(), group.id));
-      if (group.whole || is_open(Gate::doubts, heir->holdings->testimony().newest_version())) continue;
-      return fail(Code::invalid,
-                  fmt::format("{} runs an earlier release, which could run jobs twice, so nothing "
-                              "was changed; upgrade it first",
-                              heir->record.name()));
-    }
+    for (const Found* heir : heirs) doubted = std::max(doubted, doubted_in(heir->holdings->era(), group.id));
     plan.era.add_doubted_in(doubted);
   }
-  return {};
 }
 
 Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, Instant deadline) {
@@ -245,7 +236,7 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   if (!plan.era.lost_groups().empty())
     plan.era.set_first_skip(more_than_any_group_skipped(std::max(skipped, plan.era.first_skip())));
   allow_for_lost_bytes(plan);
-  WICK_TRY(note_doubts(plan, heirs));
+  note_doubts(plan, heirs);
   if (plan.groups[kLocateGroup].source.empty()) {
     return fail(Code::not_found,
                 "none of these servers has a copy of the roster, so nothing was changed; "

@@ -64,7 +64,7 @@ class RecoveryPlanner {
   Result<void> compare_progress(std::span<const Found* const> heirs, Instant deadline);
   Result<RecoveryPlan::Group> plan_group(GroupId group, std::span<const Found* const> heirs,
                                          Instant deadline);
-  static Result<void> note_doubts(RecoveryPlan& plan, std::span<const Found* const> heirs);
+  static void note_doubts(RecoveryPlan& plan, std::span<const Found* const> heirs);
   Result<void> check_histories(const RecoveryPlan& plan, bool has_begun, Instant deadline);
   void tell_those_left_out(const Era& era);
   Result<Holdings> ask(const proto::ServerRecord& server, const HoldingsQuery& query, Instant deadline);

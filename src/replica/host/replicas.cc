@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "protocol/gates.h"
 #include "protocol/group_counts.h"
 #include "protocol/points.h"
 #include "replica/host/baton_relay.h"
@@ -27,6 +28,10 @@ constexpr Duration kLongestSync = 10s;
 constexpr std::string_view kOldDisk = "this server's data is older than what it had written before";
 constexpr std::string_view kCopiedDisk =
     "this server's data has been copied or restored, so it counts as old";
+constexpr std::string_view kUnsignedData =
+    "its data is from 0.3.0 or earlier, so it cannot tell an old copy or another server's files from its "
+    "own; "
+    "if you have copied any, check that the latest changes are there, and run `wick fsck --read /`";
 
 // The store is seldom flushed, so only the log may have the entry that raised it.
 uint32_t version_on_disk(const Applied& applied, const PersistentState& persistent) {
@@ -112,6 +117,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
     if (host_.version.is_too_old()) return fail(Code::invalid, host_.version.refusal());
+    const auto has_data = [](const auto& member) { return !member->raft().log().blank(); };
+    if (!is_open(Gate::signed_data, version()) && std::ranges::any_of(members_, has_data)) {
+      caution_ = kUnsignedData;
+      spdlog::warn(caution_);
+    }
     frame.clear_records();
     last_frame_ = frame;
     was_old_ = behind;
@@ -203,6 +213,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   uint32_t version() const override { return host_.version.in_force(); }
+  std::string_view caution() const override { return caution_; }
   uint64_t era() const override { return eras_.number(); }
   uint64_t era_of_last_loss(GroupId group) const override { return doubted_in(eras_.era(), group); }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
@@ -531,6 +542,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   BatonRelay relay_{host_, witness_, members_};
   Frame last_frame_;          // At the start, without its records.
   int64_t started_with_ = 0;  // These two are as in `Holdings`.
+  std::string_view caution_;
   bool was_old_ = false;
   std::function<void()> on_new_era_;
   bool running_ = false;

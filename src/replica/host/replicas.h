@@ -38,14 +38,16 @@ struct ReplicaLimits {
   size_t replies = 200'000;                             // For each group.
   std::optional<VersionRange> versions = std::nullopt;  // As in `KernelLimits`.
 
-  ProtocolVersion newest_version() const { return versions.value_or(built_versions()).newest; }
+  VersionRange spoken() const { return versions.value_or(built_versions()); }
 };
 
 class Replicas {
  public:
-  // Writes the first state of every group to an empty disk. Each founder does this once, with the same list.
+  // Writes the first state of every group to an empty disk. Each founder does this once, with the same list
+  // and version.
   static Result<void> found(Loop& loop, Disk& disk, ServerId self,
-                            const std::vector<proto::ServerRecord>& founders);
+                            const std::vector<proto::ServerRecord>& founders,
+                            ProtocolVersion version = built_versions().newest);
 
   // Blocks while it reads the disk, which may be empty, old or damaged. Adds its service to `own_port`.
   // `consent` is asked, then and later, before a log or a store is set aside for a bad sector.
@@ -75,6 +77,8 @@ class Replicas {
   virtual GroupStatus status(GroupId id) const = 0;
   // The cluster's protocol version, as far as this server has heard. See protocol/gates.h.
   virtual uint32_t version() const = 0;
+  // What this server cannot vouch for in the data that it started with; or empty.
+  virtual std::string_view caution() const = 0;
 
   // Whether a recovery since this start has left that server out, and it has not come back.
   virtual bool is_given_up(ServerId server) const = 0;

@@ -75,7 +75,6 @@ LeaseHolder* LeaseTable::grant(const proto::LeaseRequest& request, proto::Grant&
   if (same_life) holder.acknowledge(request.dropped());
   const Instant from = std::min(confirmed_, now);
   holder.expires = std::max(holder.expires, from + kCacheLease);
-  if (same_life && request.holding()) holder.hold_changes(now);
   last_grant_ = std::max(last_grant_, from);
   out.set_duration(std::max<Duration>(from + usable_part(kCacheLease) - now, 0ns).count());
   holder.describe(same_life ? request.applied() : 0, out);

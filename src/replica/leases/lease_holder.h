@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "protocol/lease.pb.h"
-#include "protocol/safety_times.h"
 #include "replica/group.h"
 #include "wick/threads.h"
 
@@ -29,7 +28,7 @@ struct UnsettledChange {
   uint64_t index;
   std::vector<Topic> topics;
   // The end of the lease of each holder that has not dropped it yet. Later renewals do not extend the wait,
-  // because they carry the notice, unless the holder asks for that.
+  // because they carry the notice.
   std::multiset<Instant> waiting_for;
   Signal done;
 };
@@ -55,7 +54,6 @@ struct LeaseHolder {
     Topic topic;
     std::shared_ptr<UnsettledChange> change;  // Null if this holder is not waited for.
     Instant lease_end;
-    Instant first_lease_end = lease_end;
   };
 
   struct Cover {
@@ -82,16 +80,6 @@ struct LeaseHolder {
         if (change->settled_at() != before) change->done.notify_all();
       }
       notices.pop_front();
-    }
-  }
-
-  // Makes the changes that still wait for this holder wait until its present lease ends.
-  void hold_changes(Instant now) {
-    for (Notice& notice : notices) {
-      const Instant end = std::min(expires, notice.first_lease_end + kLongestHold);
-      if (!notice.change || notice.lease_end <= now || notice.lease_end >= end) continue;
-      notice.change->waiting_for.erase(notice.change->waiting_for.find(notice.lease_end));
-      notice.change->waiting_for.insert(notice.lease_end = end);
     }
   }
 

@@ -95,10 +95,13 @@ Result<proto::FileDescription> FileObjects::create(Call& call, const proto::Uplo
   return commit_to_catalogue<proto::FileDescription>(group_, command, &call);
 }
 
-Result<proto::Nothing> FileObjects::keep(Call& call, const proto::Nothing& /*request*/) {
+Result<proto::KeptFile> FileObjects::keep(Call& call, const proto::Nothing& /*request*/) {
   proto::CatalogueCommand command;
   *command.mutable_keep() = subject_of(call);
-  return commit_to_catalogue(group_, command);
+  WICK_TRY(commit_to_catalogue(group_, command));
+  proto::KeptFile kept;
+  kept.set_generation(call.generation);
+  return kept;
 }
 
 Result<proto::FileDescription> FileObjects::open(Call& call, const proto::Nothing& /*request*/) {

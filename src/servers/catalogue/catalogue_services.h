@@ -28,7 +28,7 @@ class FileObjects : public proto::FileCatalogueService {
 
   Result<proto::FileDescription> create(Call& call, const proto::UploadProof& proof) override;
   Result<proto::FileDescription> open(Call& call, const proto::Nothing& request) override;
-  Result<proto::Nothing> keep(Call& call, const proto::Nothing& request) override;
+  Result<proto::KeptFile> keep(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> hold(Call& call, const proto::HoldRequest& request) override;
 
   Result<proto::FileRecord> record_of(uint64_t file);

@@ -231,8 +231,8 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
   proto::FileRecord record;
   record.set_size(proof.size());
   record.set_base(proof.base());
-  // The run service mints a log's capability anew after a rekey, and gives it out only through the job's.
-  if (!proof.provisional()) record.set_generation(first_generation(transaction));
+  if (!proof.provisional() || is_open(Gate::generations_of_logs, transaction.version()))
+    record.set_generation(first_generation(transaction));
   if (proof.size() > 0) {
     Content content{.blob = WICK_TRY(fixed_field<BlobId>(proof.blob())),
                     .root = WICK_TRY(fixed_field<Hash>(proof.root())),

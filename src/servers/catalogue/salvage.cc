@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/copy_check.h"
@@ -147,8 +146,6 @@ Result<void> Salvage::salvage() {
   }
   const Result<void> rehomed = rehome(found);
   WICK_TRY(shelter_nameless(found));
-  if (!is_open(Gate::link_mending, context_.replicas.version()))
-    return fail(Code::unavailable, "links are mended once every server has been upgraded");
   WICK_TRY(salvage_entries(context_, group_.id()));
   WICK_TRY(Result<void>(rehomed));
   done.set_total(all.skipped());

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "protocol/gates.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/mending_service.h"
 #include "servers/directory/reading.h"
@@ -18,8 +17,7 @@ constexpr int kCensusPage = 4096;
 Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const std::string& name,
                                   const stored::Entry& entry) {
   // Only a recovery can part an entry from its member.
-  const Replicas& replicas = names.context().replicas;
-  if (entry.has_link() && replicas.era() != 0 && is_open(Gate::link_mending, replicas.version())) {
+  if (entry.has_link() && names.context().replicas.era() != 0) {
     stored::Link placed = entry.link();
     placed.set_directory(directory);
     placed.set_name(name);

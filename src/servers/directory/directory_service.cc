@@ -310,7 +310,7 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
     Plan plan = whole_directory_plan(call);
     plan.steps.back().mutable_take();
     stored::Claim& claim = *plan.steps.back().mutable_claim();
-    claim = WICK_TRY(new_claim(names_.group(), call, request.terms(), claimant, stored::Claim::DIRECTORY));
+    claim = WICK_TRY(new_claim(call, request.terms(), claimant, stored::Claim::DIRECTORY));
     if (Placement::spreads_children_of(before)) claim.clear_spares();
     WICK_TRY(coordinator_.carry_out<proto::Nothing>(std::move(plan), call, request.origin()));
   }

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "protocol/claim_limits.h"
-#include "protocol/gates.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/history.h"
 #include "servers/directory/keys.h"
@@ -237,8 +236,7 @@ Step::Put& Planner::add_put_of_stored(const NameEdit& edit, EntryKind kind) {
 
 Result<void> Planner::take_claim(const NameEdit& edit, stored::Claim::Kind kind) {
   if (!edit.has_claim() && !plan_.steps.back().has_take()) return {};
-  *plan_.steps.back().mutable_claim() =
-      WICK_TRY(new_claim(names_.group(), call_, edit.claim(), claimant_, kind));
+  *plan_.steps.back().mutable_claim() = WICK_TRY(new_claim(call_, edit.claim(), claimant_, kind));
   return {};
 }
 
@@ -345,8 +343,7 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
   Step::Put& put = add_put_of_stored(edit, EntryKind::other);
   put.set_set_attributes(true);
   put.set_unfinished(edit.unfinished());
-  if (edit.has_trail() && is_open(Gate::trails_and_previews, names_.group().version()))
-    put.set_trail(edit.trail().SerializeAsString());
+  if (edit.has_trail()) put.set_trail(edit.trail().SerializeAsString());
   if (!edit.has_modified() || edit.unfinished()) return {};
   const stored::Entry entry = WICK_TRY(existing(edit.name()));
   if (kind_of(entry) != EntryKind::directory) return {};

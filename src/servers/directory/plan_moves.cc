@@ -1,6 +1,5 @@
 // Plans for the calls that name a second directory or object: rename, taking a moved directory back, and
 // revoking through an entry.
-#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/directory/handovers.h"
 #include "servers/directory/planner.h"
@@ -131,7 +130,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   leaving.mutable_remove()->set_renamed(onto_own_home);
   if (from.object == call_.object()) leaving.mutable_remove()->set_moved_to(request.name());
   stored::Entry& moved = *plan_.steps[arriving].mutable_put()->mutable_entry();
-  if (!leaving.remove().moves() || !is_open(Gate::handovers, names_.group().version())) {
+  if (!leaving.remove().moves()) {
     moved.clear_handover();
   } else if (group_of(from.object) != names_.id() && is_only_an_entry(moved)) {
     moved.set_handover(handover_of(moved));

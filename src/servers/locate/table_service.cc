@@ -251,9 +251,6 @@ Result<proto::Account> TableService::remove_account(Call& call, const proto::Acc
 Result<proto::Account> TableService::renew_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
   WICK_TRY(check_root(request.root()));
-  if (request.has_root() && !is_open(Gate::renewed_roots, group_.version()))
-    return fail(Code::invalid,
-                "this user's root has been replaced; upgrade every server first, or remove and add the user");
   mark_as_revoked(WICK_TRY(group_.query([&](View& view) { return account_number(view, request.name()); })));
   Command command;
   command.mutable_renew_account()->set_name(request.name());
@@ -416,8 +413,7 @@ Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption&
     if (call.generation == kUsedTicket) return repeat_redemption(call.object(), joiner);
     Command command;
     command.set_redeem(true);
-    if (!request.secret().empty() && is_open(Gate::repeatable_joins, group_.version()))
-      command.set_joiner(joiner);
+    if (!request.secret().empty()) command.set_joiner(joiner);
     command.set_skipped(WICK_TRY(skipped_numbers(group_)));
     return commit<proto::Granted>(call, command);
   }

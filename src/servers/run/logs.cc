@@ -29,7 +29,7 @@ bool is_of_earlier_secret(const ClusterKeys& keys, const Capability& file) {
 // A log outlasts a change of the cluster's secret. Nobody can revoke it, since its readers have only `r`.
 std::optional<Capability> stored_file_of(const ClusterKeys& keys, const proto::Log& log) {
   const std::optional<Capability> file = file_of(log);
-  return file && is_of_earlier_secret(keys, *file) ? keys.make(file->object, 0) : file;
+  return file && is_of_earlier_secret(keys, *file) ? keys.make(file->object, log.file_generation()) : file;
 }
 
 bool is_gone(const Error& error) {
@@ -65,6 +65,7 @@ Result<void> keep_files(const ServerContext& context, Journal& journal, const st
         proto::FileCatalogueStub(context.kernel()).keep(*file, {}, {context.loop().now() + kKeepTimeout});
     if (!kept && !is_gone(kept.error())) return fail(Code::unavailable, kept.error().message);
     kept ? log->clear_text() : log->clear_file();
+    if (kept) log->set_file_generation(kept->generation());
   }
   return {};
 }

@@ -165,7 +165,7 @@ Result<void> Holdings::note_large(const BlobId& blob) {
   return {};
 }
 
-// A writer of 0.3.0 does not say so, and a rebuilt index has forgotten it.
+// A rebuilt index has forgotten what its writer said.
 Result<bool> Holdings::is_large(const BlobId& blob) {
   size_t chunks = 0;
   for (const Part& part : WICK_TRY(gatherer_.parts_of(blob))) {

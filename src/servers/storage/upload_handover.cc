@@ -148,8 +148,6 @@ Result<std::deque<Hash>> UploadHandover::lacking_at(const Port& port, const Blob
     const auto reply =
         proto::AdoptionStub(context_.kernel())
             .lacks(context_.keys.server_pass(), request, {context_.loop().now() + kCallTime, port});
-    // A server of 0.3.0 cannot say.
-    if (!reply && reply.error().code == Code::invalid) return hashes;
     if (!reply) return fail(reply.error());
     for (const std::string& hash : reply->hashes()) lacking.push_back(WICK_TRY(fixed_field<Hash>(hash)));
   }

@@ -60,8 +60,8 @@ class BatchPlanner {
     stored::Step& step = plan_.add(made.object());
     step.mutable_create()->set_depth(kDepthOfNewDirectories);
     step.set_spare_of(made.spare_of());
-    *step.mutable_claim() = WICK_TRY(new_claim(names_.group(), call_, made.claim(),
-                                               request_.origin().claimant(), stored::Claim::DIRECTORY));
+    *step.mutable_claim() =
+        WICK_TRY(new_claim(call_, made.claim(), request_.origin().claimant(), stored::Claim::DIRECTORY));
     return {};
   }
 

@@ -70,7 +70,7 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
       // The name has changed since, or its directory has been revoked, so the version can only go into its
       // history.
       const auto directory = find_directory(transaction, step.object());
-      if (directory && is_open(Gate::passes_in_claims, transaction.version()))
+      if (directory && is_open(Gate::versions_outlast_revocations, transaction.version()))
         step.set_generation(directory->generation());
       step.clear_if_version();
       step.mutable_put()->set_unfinished(true);

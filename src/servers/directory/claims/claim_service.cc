@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
-#include "protocol/gates.h"
 #include "servers/common/pass_check.h"
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/keys.h"
@@ -34,9 +33,8 @@ Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& reque
     return fail(Code::invalid, "only a test can ignore others' locks");
   const auto kind =
       request.kind() == LockRequest::FLOCK ? stored::Claim::FLOCK_LOCK : stored::Claim::FCNTL_LOCK;
-  stored::Claim claim = WICK_TRY(new_claim(names_.group(), call, request.terms(), request.claimant(), kind));
-  if (request.has_fence() && is_open(Gate::passes_in_claims, names_.group().version()))
-    *claim.mutable_fence() = request.fence();
+  stored::Claim claim = WICK_TRY(new_claim(call, request.terms(), request.claimant(), kind));
+  if (request.has_fence()) *claim.mutable_fence() = request.fence();
   claim.set_object(request.file());
   claim.set_number(request.number());
   *claim.add_ranges() = request.wanted();

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "protocol/claim_limits.h"
-#include "protocol/gates.h"
 #include "servers/directory/keys.h"
 
 namespace wick::directory {
@@ -22,8 +21,8 @@ stored::Claim::Kind kind_for(proto::ClaimTerms::Purpose purpose) {
 
 }  // namespace
 
-Result<stored::Claim> new_claim(const Group& group, const Call& call, const proto::ClaimTerms& terms,
-                                uint64_t claimant, stored::Claim::Kind kind) {
+Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms, uint64_t claimant,
+                                stored::Claim::Kind kind) {
   if (terms.id() == 0) return fail(Code::invalid, "a claim needs an id");
   stored::Claim claim;
   claim.set_id(terms.id());
@@ -34,8 +33,7 @@ Result<stored::Claim> new_claim(const Group& group, const Call& call, const prot
     *claim.mutable_locks() = terms.locks();
     std::ranges::sort(*claim.mutable_locks());
     claim.set_has_looked(terms.has_looked());
-    if (terms.has_preview() && is_open(Gate::trails_and_previews, group.version()))
-      *claim.mutable_preview() = terms.preview();
+    if (terms.has_preview()) *claim.mutable_preview() = terms.preview();
     if (terms.renews()) claim.set_fate(stored::Claim::REVOKED);
   }
   claim.set_claimant(claimant != 0 ? claimant : terms.id());
@@ -43,7 +41,7 @@ Result<stored::Claim> new_claim(const Group& group, const Call& call, const prot
   claim.set_address(call.from.packed());
   const Capability pass = call.pass.value_or(call.capability);
   claim.set_account(sequence_of(pass.object));
-  if (is_open(Gate::passes_in_claims, group.version())) claim.set_pass(pass.wire());
+  claim.set_pass(pass.wire());
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
   if (kind == stored::Claim::RESERVATION) claim.set_part_of(terms.part_of());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());

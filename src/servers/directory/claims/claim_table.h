@@ -143,7 +143,7 @@ inline void use_reservation(stored::Step::Put& put, uint64_t id) {
 }
 
 // The record for what a call asks for.
-Result<stored::Claim> new_claim(const Group& group, const Call& call, const proto::ClaimTerms& terms,
-                                uint64_t claimant, stored::Claim::Kind kind);
+Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms, uint64_t claimant,
+                                stored::Claim::Kind kind);
 
 }  // namespace wick::directory

@@ -33,6 +33,9 @@ bool is_for_new_files(const stored::Claim& claim) {
          (claim.kind() == stored::Claim::RESERVATION && !hides_names(claim) && !claim.lapsed());
 }
 
+// One from before protocol 5 does not, so its holder may be a thief, and counts as silent.
+bool names_its_login(const stored::Claim& claim) { return !claim.pass().empty(); }
+
 bool has_lost_its_login(const ServerContext& context, const stored::Claim& claim) {
   const Result<Capability> pass = Capability::from_wire(claim.pass());
   return !require_not_removed(context, claim.account()) || (pass && is_refused(context, *pass));
@@ -195,9 +198,11 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
     const Instant began = loop.now();
     const Address address = address_of(claim);
     kernel.hint(port, address);
-    if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit})) {
-      WICK_TRY(note(0s));
-      return *std::move(reply);
+    if (names_its_login(claim)) {
+      if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit})) {
+        WICK_TRY(note(0s));
+        return *std::move(reply);
+      }
     }
     loop.sleep_until(began + kShortestCall);
     silence += std::min<Duration>(loop.now() - began, kRecallCallLimit);
