@@ -10,7 +10,8 @@ Sixteen of 0.4.0's known issues were thought to be beyond a fix, each for a reas
 | *Harmless* | Nothing that was acknowledged is lost, and the failure is loud |
 | *Assumed* | The design states the assumption. For the mount that is a local disk, and NFS between machines |
 
-Each reason was checked against the code, and against the functions of Linux that are named below. Several were wrong, or true of only a part.
+Each reason was checked against the code, and against the functions of Linux that are named below. Several were wrong, or true of only a part. Somebody who had not written the arguments then tried to break each.
+They stood, but those on `syncfs` and on stopped clocks had left something out, which has been added. [The last section](#what-became-of-the-fixable-parts) says what was fixed.
 
 | Issue | Verdict |
 | --- | --- |
@@ -63,6 +64,9 @@ So a run with a `syncfs` and one without send the mount the same requests. [A pr
 To be right in both runs, the mount would have to make each `write` durable before it returns, at a commit for each. Even that would not do: a new file is private until it is closed, so that nobody sees half a frame, and only the
 `syncfs` says that this one should be published. Closed files are durable already, and `fsync` works.
 
+Protocol 7.47 of FUSE adds `FUSE_HAS_SYNCFS`, which no Linux that Wick runs on has yet. It is honoured only if `/dev/fuse` was opened with `CAP_SYS_ADMIN`. It would let root's mount save open files at `syncfs` and `sync`,
+at the same price as `fuseblk`, and would give an artist's own mount nothing.
+
 **The README was wrong about jobs.** There the filter of system calls gives a static program's `syncfs` `ENOSYS`, which is loud. Its `sync` returns nothing, so it cannot fail. What that leaves unsaved is lost only with the attempt, which is reported lost.
 
 ## A directory's lock
@@ -70,7 +74,7 @@ To be right in both runs, the mount would have to make each `write` durable befo
 `fuse_dir_operations` has no `flock`, so Linux grants the lock itself and sends nothing. The holder may do all its work outside the mount, or in cached names, so no later request need come either. Polling `/proc/locks` would
 find the second holder only after it had been told that it has the lock. `nfs_dir_operations` has no `flock` either, so NFS gives the same.
 
-**That does not cover jobs,** whose system calls Wick does control. The preloaded library passes the lock on, but a static program does not load it. A seccomp notice for `flock` could bring that call to the keeper. So this part is an open bug.
+**That does not cover jobs,** whose system calls Wick does control. The preloaded library passes the lock on, but a static program does not load it. A seccomp notice for `flock` could bring that call to the keeper.
 
 ## A handler that is paused or cut off
 
@@ -110,6 +114,7 @@ A machine whose clock stood still is in the state that it was in before. Until a
 The design therefore assumes that a workstation's clock runs while the world does, or that `wick-sleep` tells it first.
 
 A job's files, output and replies [wait for such a packet](stopped-clocks.md). What it sends over `--network`, or stores in a segment, leaves with no call to Wick at which it could wait.
+So a processor that runs such jobs needs the same assumption as a workstation. `wick-sleep` covers it: the script looks for mounts in every process's namespace, and a job's mount heeds its notice as any other does.
 
 ## Unsynced stores
 
@@ -149,7 +154,7 @@ Two clusters that begin from one copy never hear of each other, so only chance c
 
 A number is no authority. A capability's check covers the object's generation, which [takes 30 random bits from the skip](bugs/two-restores-share-capabilities.md). So an old capability for a repeated number is rejected, but for a chance of one in a billion.
 
-**That does not cover the files of jobs' logs,** which keep generation 0 so that the queue can mint their capabilities again after a rekey. It could store the generation. So this part is an open bug.
+**That does not cover the files of jobs' logs,** which keep generation 0 so that the queue can mint their capabilities again after a rekey. It could store the generation.
 
 ## Memory that no process shows
 
@@ -164,3 +169,12 @@ A server's data has mode 0700, so this needs a processor of the same Unix user i
 the server may be stopped, or be added after a job has started, and searching `/usr` before each job would not close that race. Below `jobs_see`, the operator has asked for everything to be shown.
 
 **That does not cover the defaults.** Jobs see `/usr` and `/opt` unasked, and a server knows that. It could refuse to be put there.
+
+## What became of the fixable parts
+
+| Part | Fix | What lost |
+| --- | --- | --- |
+| A static program's lock on a folder | The keeper gets a notice of each `flock` that the library has not made, and refuses a folder's with `ENOLCK` | Taking the lock for it. That can block for ever, so each would need a process in the job, which must hear if the caller is interrupted, as Go's often are |
+| The last second of 1969 | The sign is read from the header's own bytes, and written into them | 0.4.0's extra attribute, which only Wick read. It is still imported |
+| Jobs' logs after two restores | They get a first generation from protocol 6 on. `Keep` returns it, and the queue stores it for a rekey | |
+| A server among the installed programs | `found`, `join` and `disk add` refuse that place | Refusing `wick up` too, whose folder may well be in `/usr/src` in a container. A list of servers in `/dev/shm`, which would miss those that have not run since the boot |
