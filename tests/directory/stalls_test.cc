@@ -75,6 +75,25 @@ TEST(Stalls, MovesIntoADeepTreeDoNotHoldUpOthers) {
   });
 }
 
+TEST(Stalls, AThousandUnrelatedMovesOfDirectoriesAllGetTheirTurn) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    constexpr size_t kMovers = 1000;
+    const auto path = [](size_t mover, const char* rest) { return "/shot" + std::to_string(mover) + rest; };
+    for (size_t mover = 0; mover < kMovers; ++mover) {
+      names.make(path(mover, "/work/take"));
+      names.make(path(mover, "/done"));
+    }
+    cluster.world().network().delay = 500us;
+    cluster.world().network().loss = 0.02;
+    size_t failed = 0;
+    must(parallel_for(cluster.loop(), kMovers, kMovers, [&](size_t mover) {
+      if (!names.rename(names.at(path(mover, "/work/take")), names.at(path(mover, "/done/take")))) ++failed;
+      return Result<void>();
+    }));
+    EXPECT_EQ(failed, 0);
+  });
+}
+
 TEST(Stalls, RememberedParentsNeitherHideNorInventACycle) {
   with_names([](SimCluster&, NameSpace& names) {
     const Capability inner = names.make("/a/b/inner");

@@ -21,6 +21,8 @@ using stored::DirectoryCommand;
 constexpr size_t kMaxTransactions = 256;
 constexpr size_t kPartsAtOnce = 32;
 constexpr Duration kRecoveryInterval = 1s;
+// A move that gives up its place comes back at the end of the queue, so this is most of a usual timeout.
+constexpr Duration kLongestWaitToMove = 20s;
 
 stored::PartId part_id(uint64_t transaction, size_t part) {
   stored::PartId id;
@@ -139,7 +141,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   Semaphore::Held turn_to_move;
   if (plan.move) {
     ancestry_.learn(plan.move->into);
-    turn_to_move = moving_.acquire(1, names_.loop().now() + kPeerTimeout);
+    turn_to_move = moving_.acquire(1, names_.loop().now() + kLongestWaitToMove);
     if (!turn_to_move) return held_up();
   }
   return transact(room_, plan, parts, *perform.mutable_decides(), origin, decide);

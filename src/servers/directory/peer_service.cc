@@ -15,6 +15,13 @@ Result<proto::Inspection> PeerService::inspect(Call& /*call*/, const proto::Insp
   return names_.inspect(request);
 }
 
+// A transaction takes this lock first, so it holds nothing while it waits.
+Result<std::string> PeerService::await_lock_on_moves(const stored::DirectoryCommand& command) {
+  const Semaphore::Held turn = next_to_move_.acquire(1, names_.loop().now() + kPeerTimeout / 4);
+  if (!turn) return held_up();
+  return names_.persist([&] { return names_.commit(command); });
+}
+
 Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::PrepareRequest& request) {
   // Claims are recalled first only for a step that removes a directory. Any other step would wait for a
   // claim, but this one would be refused.
@@ -23,7 +30,9 @@ Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::Pr
   stored::DirectoryCommand command;
   *command.mutable_prepare()->mutable_part() = request.part();
   if (request.origin().has_fence()) *command.mutable_prepare()->mutable_fence() = request.origin().fence();
-  const auto reply = names_.commit(std::move(command), {.changer = request.origin().changer()});
+  const auto reply = request.part().step().has_serialise()
+                         ? await_lock_on_moves(command)
+                         : names_.commit(std::move(command), {.changer = request.origin().changer()});
   // The coordinator is told to plan again, because waiting here while the transaction holds other names could
   // deadlock.
   if (!reply && reply.error().code == Code::busy) return proto::PrepareReply();

@@ -23,7 +23,10 @@ class PeerService : public proto::DirectoryPeersService {
   Result<proto::Nothing> erase_handovers(Call& call, const proto::Handovers& handovers) override;
   Result<proto::Nothing> forget_removed(Call& call, const proto::RemovedDirectory& request) override;
 
+  Result<std::string> await_lock_on_moves(const stored::DirectoryCommand& command);
+
   NameGroup& names_;
+  Semaphore next_to_move_{names_.loop(), 1};
 };
 
 }  // namespace wick::directory
