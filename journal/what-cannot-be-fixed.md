@@ -178,3 +178,4 @@ the server may be stopped, or be added after a job has started, and searching `/
 | The last second of 1969 | The sign is read from the header's own bytes, and written into them | 0.4.0's extra attribute, which only Wick read. It is still imported |
 | Jobs' logs after two restores | They get a first generation from protocol 6 on. `Keep` returns it, and the queue stores it for a rekey | |
 | A server among the installed programs | `found`, `join` and `disk add` refuse that place | Refusing `wick up` too, whose folder may well be in `/usr/src` in a container. A list of servers in `/dev/shm`, which would miss those that have not run since the boot |
+| A replaced handler's changes, a reply under a lost lock, and a holder's descendants | Changes carry the fence of their instance and of their caller's locks, and a job's reply waits until its locks are confirmed. The README lists the cases that remain | |

@@ -1,6 +1,7 @@
 #include "servers/catalogue/file_table.h"
 
 #include "platform/encoding.h"
+#include "protocol/gates.h"
 #include "protocol/record.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/catalogue_keys.h"

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/claim_limits.h"
+#include "protocol/gates.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/history.h"
 #include "servers/directory/keys.h"
