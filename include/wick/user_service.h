@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "wick/service.h"
 #include "wick/session.h"
@@ -25,6 +26,7 @@ class UserService {
   static Result<std::unique_ptr<UserService>> open(const Client& client, const Secret& key);
   virtual ~UserService() = default;
 
+  virtual const Port& port() const = 0;
   // For the constructor of a generated service.
   virtual const Mint& mint() const = 0;
   // With all rights, for the object's present generation. `not_found` if it has been destroyed.
@@ -38,8 +40,8 @@ class UserService {
   // Has `serve` give the port up, so that a successor need not wait. Never blocks.
   virtual void stop() = 0;
   // Has new callers wait, for an instance whose successor starts only after its end. Blocks until the calls
-  // in progress have ended.
-  virtual void hold_callers(Instant deadline) = 0;
+  // in progress have ended. Calls from the attempts with the `spared` epochs still pass.
+  virtual void hold_callers(Instant deadline, std::set<uint64_t> spared) = 0;
 
   // Whether a handler may start now; safe from any system thread. `serve` checks this itself, but a handler
   // that first waits for a lock checks it again, and answers `busy` if it fails.

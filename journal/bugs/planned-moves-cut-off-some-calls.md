@@ -6,6 +6,11 @@
 
 **Cause.** A processor waits only for the calls that pass its gateway. And a stopping one holds back new calls to all its services at once, including those that a handler waits for.
 
-**Open.** Neither has been tried. The first needs the program to tell its processor of its calls. The second needs a rule for which new calls still pass.
+**Fix.** The library keeps a connection to the gateway, on which it is told to hold its callers, and hangs up once its calls have ended. That also tells the gateway when a port has gone to the job's own login, and not to a successor.
+A stopping processor lets the calls of its own services pass.
 
-**Test.** Both in `tests/system/test_planned_moves.py` are expected to fail.
+**Option that lost.** Letting all its jobs' calls pass would keep a service busy until it is killed.
+
+**Cost.** A call that arrives just as such a program dies still ends as unknown, since no processor is there to refuse it.
+
+**Test.** `tests/system/test_planned_moves.py`.

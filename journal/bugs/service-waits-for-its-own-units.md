@@ -6,6 +6,11 @@
 
 **Cause.** A processor that is only cut off runs its tasks for 30 s more, so the queue withholds their units. Handing them to the next attempt at once could exceed the limit.
 
-**Open.** A lease of about 2 s on a service's units would keep both promises. But every election or outage that outlasts it would then kill such services, and processors of 0.3.0 know only the long lease. It has not been tried.
+**Fix.** A service's processor renews its units every 250 ms, and kills it 1.93 s after the last renewal. The queue hands them on after 2.4 s. The first renewal comes before the start, so a late order starts nothing.
+It also shows the leader that this processor keeps the short lease, which one of 0.4.0 does not.
 
-**Test.** `OneThatHoldsALimitsLastUnitIsSoonBack` in `tests/run/beside_services_test.cc` is expected to fail.
+**Why not 3 s.** The port's lease of 1.5 s begins only when the successor registers, and a program gets 1 s to start, which leaves 2.5.
+
+**Cost.** An outage of the run group that lasts over 1.6 s restarts such services. A change of leader does not. While the leader waits for that lease, which is 0.7 s longer than the silence, other attempts' failures wait to be recorded.
+
+**Test.** `tests/run/service_units_test.cc`.

@@ -46,6 +46,8 @@ enum class Gate : ProtocolVersion {
   listed_failures = 6,
   // Directory format 5: entries and history say who made each change, and a removed user's name is kept.
   authors = 6,
+  // A service holds its units on a short lease, which any leader can renew.
+  renewed_units = 6,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

@@ -48,6 +48,11 @@ inline constexpr Duration kUnitsLease = 30s;
 inline constexpr Duration kUnitsWithheld = 40s;
 static_assert(kOrderLife + kUnitsLease + 1s < usable_part(kUnitsWithheld),
               "an attempt must have been killed before its units are given to another");
+// A service must move sooner than that, so its processor renews its units itself. The run service keeps them
+// from others for this long after a renewal, and the processor kills it a moment before its own part ends.
+inline constexpr Duration kServiceUnitsLease = 2400ms;
+inline constexpr Duration kServiceUnitsUsable = usable_part(kServiceUnitsLease) - 100ms;
+inline constexpr Duration kServiceUnitsRenewal = 250ms;
 
 // Users' services
 

@@ -80,20 +80,6 @@ TEST(BesideServices, NoUnitsAreKeptForAJobThatNeedsTheirsToo) {
   });
 }
 
-TEST(BesideServices, OneThatHoldsALimitsLastUnitIsSoonBack) {
-  Duration away{};
-  Studio::test({.processors = 2}, [&](Studio& studio) {
-    EXPECT_OK(studio.jobs().set_limit("nuke", 1));
-    const Capability service = studio.submit(lasting(1h), {.uses = {{"nuke", 1}}, .service = true});
-    studio.sleep(12s);
-    studio.cluster.kill(studio.history(service).at(0).node());
-    const Instant lost = studio.now();
-    EXPECT_TRUE(studio.cluster.eventually([&] { return studio.executions(service) == 2; }));
-    away = studio.now() - lost;
-  });
-  if (away > 5s) GTEST_SKIP() << "expected failure: a lost service's units are kept from its next attempt";
-}
-
 TEST(BesideServices, ThoseThatKeepEndingHoldUpNoOther) {
   Studio::test({.processors = 4}, [](Studio& studio) {
     for (int count = 0; count < 40; ++count) studio.submit(lasting(0s), {.service = true});

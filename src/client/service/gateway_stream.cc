@@ -111,18 +111,4 @@ Result<Bytes> GatewayStream::read_outcome() {
   return fail(code_named(header->words.back()), std::move(*payload));
 }
 
-void tell_gateway_of_replacement(Loop& loop) {
-  constexpr Duration kPatience = 5s;
-  auto* linux_loop = dynamic_cast<LinuxLoop*>(&loop);
-  const char* path = std::getenv(kGatewayVariable);
-  if (linux_loop == nullptr || path == nullptr) return;
-  // If this fails, the program is started again, and tells it then.
-  Threads teller(loop);
-  teller.spawn([&] {
-    Result<GatewayStream> stream = GatewayStream::connect(*linux_loop, path);
-    if (stream && stream->write("replaced")) std::ignore = stream->read_outcome();
-  });
-  teller.join(loop.now() + kPatience);
-}
-
 }  // namespace wick

@@ -44,8 +44,4 @@ class GatewayStream {
   Descriptor socket_;
 };
 
-// For a program that serves with a login of its own, whose gateway cannot see that its job has lost the port.
-// Does nothing outside a job. Blocks, but not for long.
-void tell_gateway_of_replacement(Loop& loop);
-
 }  // namespace wick

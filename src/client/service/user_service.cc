@@ -6,7 +6,7 @@
 #include "client/leases/passes.h"
 #include "client/locate/locator.h"
 #include "client/service/calls_for_jobs.h"
-#include "client/service/gateway_stream.h"
+#include "client/service/own_login.h"
 #include "client/service/port_tenure.h"
 #include "client/service/running_attempts.h"
 #include "platform/encoding.h"
@@ -128,6 +128,7 @@ class LeasedService final : public UserService {
         turns_(session_.loop()),
         progress_(session_.loop()) {}
 
+  const Port& port() const override { return key_.port; }
   const Mint& mint() const override { return mint_; }
 
   Result<Capability> capability(uint64_t object) override {
@@ -164,6 +165,10 @@ class LeasedService final : public UserService {
                   [this](Call& call, const Server::Proceed& run) { return guard(call, run); });
     server.add(service);
     server.listener().hang_up_on_close();
+    listener_ = &server.listener();
+    const Finally forget_listener([this] { listener_ = nullptr; });
+    Threads attendant(session_.loop());
+    if (!gate_) attendant.spawn([this] { attend_to_gateway(session_.loop(), *this); });
     {
       Threads keeper(session_.loop());
       keeper.spawn([this] { finish(fail(tenure_.keep())); });
@@ -185,9 +190,18 @@ class LeasedService final : public UserService {
     return *outcome_;
   }
 
-  void hold_callers(Instant deadline) override {
+  void hold_callers(Instant deadline, std::set<uint64_t> spared) override {
+    spared_ = std::move(spared);
     holds_callers_ = true;
-    while (calls_ > 0 && session_.loop().now() < deadline) session_.loop().sleep_for(kLookAtRepliesEvery);
+    Loop& loop = session_.loop();
+    while (calls_ > 0 && loop.now() < deadline) loop.sleep_for(kLookAtRepliesEvery);
+    // A program with a login of its own takes its last replies with it, whereas a processor stays to repeat
+    // them.
+    if (gate_) return;
+    const Instant lingered = loop.now() + kLingerAfterReply;
+    while (loop.now() < deadline &&
+           (loop.now() < lingered || (listener_ != nullptr && listener_->is_sending())))
+      loop.sleep_for(kLookAtRepliesEvery);
   }
 
   void stop() override { finish({}); }
@@ -197,7 +211,7 @@ class LeasedService final : public UserService {
   Result<Instant> start_by(const Call& call) override {
     if (outcome_) return fail(Code::busy);
     const Caller caller = WICK_TRY(caller_of(call));
-    if (holds_callers_) {
+    if (holds_callers_ && !spared_.contains(caller.epoch)) {
       last_reply_ = session_.loop().now();
       return fail(Code::busy, "the service is about to move");
     }
@@ -269,6 +283,8 @@ class LeasedService final : public UserService {
   Turns turns_;
   bool started_ = false;
   bool holds_callers_ = false;
+  std::set<uint64_t> spared_;
+  Listener* listener_ = nullptr;
   Instant last_reply_ = Instant::min();
   size_t calls_ = 0;
   std::optional<Result<void>> outcome_;

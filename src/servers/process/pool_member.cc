@@ -58,10 +58,15 @@ std::shared_ptr<Process> PoolMember::process_for(const proto::Launch& launch) {
 
 Result<void> PoolMember::start(const proto::Launch& launch) {
   const proto::Fence& fence = launch.fence();
+  WICK_TRY(check(fence));
+  std::optional<Instant> units_end;
+  // The order may be late, and the units another's by now.
+  if (launch.renews_units() && fence.epoch() > slot_epochs_[fence.slot()])
+    units_end = WICK_TRY(renew_units(fence, loop_.now() + kServiceUnitsUsable / 2));
   if (WICK_TRY(claim_slot(fence))) {
     const std::shared_ptr<Process> process = process_for(launch);
     objects_.start(fence.epoch(), process);
-    follow(fence, process, launch.holds_units());
+    follow(fence, process, launch.holds_units() && !units_end, units_end);
   } else if (!attempts_.contains(fence.epoch())) {
     report_again(fence);
   }
@@ -91,9 +96,15 @@ void PoolMember::report_again(const proto::Fence& fence) {
 void PoolMember::leave() {
   leaving_ = true;
   pulser_.cancel();
+  // A handler may be waiting for another service here.
+  std::set<uint64_t> services;
+  for (const auto& [epoch, attempt] : attempts_) {
+    if (attempt.process->is_service()) services.insert(epoch);
+  }
   Threads holders(loop_);
   for (const auto& [epoch, attempt] : attempts_) {
-    holders.spawn([this, process = attempt.process] { process->hold_callers(loop_.now() + kTimeForCalls); });
+    holders.spawn(
+        [&, process = attempt.process] { process->hold_callers(loop_.now() + kTimeForCalls, services); });
   }
   holders.join();
   for (const auto& [epoch, attempt] : attempts_) {
@@ -123,15 +134,17 @@ Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
   return true;
 }
 
-void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units) {
+void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units,
+                        std::optional<Instant> units_end) {
   Assignment& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
   attempt.holds_units = holds_units;
   // A log that cannot be saved fails the attempt, so that must be known while its outputs are still the old
   // ones.
   attempt.process->before_publishing([this, &attempt] { return save_long_logs(attempt); });
-  reporters_.spawn([this, &attempt] {
+  reporters_.spawn([this, &attempt, units_end] {
     shipper_.add(attempt.fence.epoch(), attempt.process);
     if (attempt.holds_units) wait_within_lease(*attempt.process);
+    if (units_end) wait_while_renewing(attempt, *units_end);
     attempt.process->wait();
     shipper_.remove(attempt.fence.epoch());
     report(attempt);
@@ -148,6 +161,30 @@ void PoolMember::wait_within_lease(Process& process) {
   process.kill_at(lease_end());
   while (loop_.now() < lease_end()) {
     if (process.wait(lease_end())) return;
+  }
+  process.kill(Ending::KILLED, kUnitsLapsed);
+}
+
+Result<Instant> PoolMember::renew_units(const proto::Fence& fence, Instant deadline) {
+  proto::UnitsHolder holder;
+  *holder.mutable_boot() = boot_;
+  *holder.mutable_fence() = fence;
+  const Via via = WICK_TRY(to_run_service(deadline));
+  const Instant sent = loop_.now();
+  WICK_TRY(proto::PoolStub(session_.kernel()).renew_units(pool_pass_, holder, via));
+  return sent + kServiceUnitsUsable;
+}
+
+// A renewal that is slow gives way to a fresh one, whose lease would last longer.
+void PoolMember::wait_while_renewing(const Assignment& attempt, Instant units_end) {
+  Process& process = *attempt.process;
+  for (Instant sent = loop_.now(); loop_.now() < units_end; sent = loop_.now()) {
+    process.kill_at(units_end);
+    const Result<Instant> renewed =
+        renew_units(attempt.fence, std::min(units_end, sent + kServiceUnitsUsable / 2));
+    if (!renewed && renewed.error().code == Code::fenced) break;
+    if (renewed) process.kill_at(units_end = *renewed);
+    if (process.wait(std::min(units_end, sent + kServiceUnitsRenewal))) return;
   }
   process.kill(Ending::KILLED, kUnitsLapsed);
 }

@@ -57,9 +57,13 @@ class PoolMember {
   std::shared_ptr<Process> process_for(const proto::Launch& launch);
   // False if the slot has already been told about this epoch or a later one.
   Result<bool> claim_slot(const proto::Fence& fence);
-  void follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units = false);
+  // With `units_end`, the attempt renews its units, and has them until then.
+  void follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units = false,
+              std::optional<Instant> units_end = std::nullopt);
   void report_again(const proto::Fence& fence);
   void wait_within_lease(Process& process);
+  Result<Instant> renew_units(const proto::Fence& fence, Instant deadline);
+  void wait_while_renewing(const Assignment& attempt, Instant units_end);
   void give_up(uint64_t epoch);
   void report(Assignment& attempt);
   Result<void> save_long_logs(Assignment& attempt);

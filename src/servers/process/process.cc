@@ -163,8 +163,8 @@ void Process::set_paused(bool paused, uint64_t turn) {
   sandbox_->set_paused(paused);
 }
 
-void Process::hold_callers(Instant deadline) const {
-  if (const auto gateway = order_.gateway; gateway && running_) gateway->hold_callers(deadline);
+void Process::hold_callers(Instant deadline, const std::set<uint64_t>& spared) const {
+  if (const auto gateway = order_.gateway; gateway && running_) gateway->hold_callers(deadline, spared);
 }
 
 void Process::terminate(Ending::Cause cause, std::string reason) {
@@ -183,7 +183,7 @@ void Process::wait_out_grace() {
   Threads signalling(loop_);
   signalling.spawn([this, gateway = order_.gateway] {
     if (!gateway) return;
-    gateway->hold_callers(loop_.now() + order_.grace / 2);
+    gateway->hold_callers(loop_.now() + order_.grace / 2, {});
     if (running_) sandbox_->terminate();
   });
   const std::string pass = client_.login.file_pass.wire();

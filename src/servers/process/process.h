@@ -57,7 +57,8 @@ class Process {
   // Does nothing unless the turn is later than the last that took effect.
   void set_paused(bool paused, uint64_t turn);
   // Makes a service's new calls wait, and blocks while others are in progress, until the deadline.
-  void hold_callers(Instant deadline) const;
+  void hold_callers(Instant deadline, const std::set<uint64_t>& spared) const;
+  bool is_service() const { return order_.gateway && order_.gateway->may_serve(); }
   // Asks it to end, and kills it after its grace period.
   void terminate(proto::Ending::Cause cause, std::string reason);
   void kill(proto::Ending::Cause cause, std::string reason);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -79,7 +80,8 @@ class Gateway {
 
   // New calls wait for its successor. Blocks until those in progress have been answered. The command is not
   // told.
-  virtual void hold_callers(Instant /*deadline*/) {}
+  virtual void hold_callers(Instant /*deadline*/, const std::set<uint64_t>& /*spared*/) {}
+  virtual bool may_serve() const { return false; }
   // For when the command has exited. No more calls are made, and the ending is told what became of the rest.
   // May block.
   virtual void conclude(proto::Ending& /*ending*/) {}

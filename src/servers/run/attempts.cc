@@ -7,9 +7,11 @@
 #include "client/jobs/frame_tokens.h"
 #include "client/leases/passes.h"
 #include "client/names/fences.h"
+#include "protocol/gates.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "protocol/retry.h"
+#include "protocol/safety_times.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/first_generation.h"
 #include "servers/run/endings.h"
@@ -97,6 +99,7 @@ Result<void> Attempts::load() {
     inherited.stage = Stage::ordered;
     inherited.may_have_pieces = true;
     inherited.lease_ends = loop_.now() + kAttemptLease;  // An earlier leader may have granted one.
+    if (record.renews_units()) inherited.units_end = loop_.now() + kServiceUnitsLease;
   }));
   threads_.spawn([this] { fence_ended(); });
   for (const auto& [id, processor] : pool_.all()) {
@@ -152,6 +155,13 @@ std::shared_ptr<Placement> Attempts::find(uint64_t epoch) const {
   return found == attempts_.end() ? nullptr : found->second;
 }
 
+void Attempts::renew_units(Placement& attempt) {
+  attempt.units_end = loop_.now() + kServiceUnitsLease;
+  if (attempt.record.renews_units()) return;
+  attempt.record.set_renews_units(true);
+  journal_.put(key(Table::placement, attempt.epoch()), attempt.record);
+}
+
 Result<void> Attempts::admit_caller(uint64_t epoch) {
   const std::shared_ptr<Placement> attempt = find(epoch);
   if (epoch == 0 || (attempt && !attempt->has_ended())) return {};
@@ -199,7 +209,7 @@ void Attempts::leave(Placement& attempt) {
     processor.reserved_for_good = processor.reserved_for_good - attempt.need;
     limits_.note_service_ended(processor.id(), job.record.uses());
   }
-  if (attempt.ending().cause() == Ending::LOST) {
+  if (attempt.ending().cause() == Ending::LOST && !attempt.record.renews_units()) {
     limits_.withhold(attempt.processor(), attempt.epoch(), job.record.uses());
   } else {
     limits_.give_back(attempt.processor(), job.record.uses());
@@ -315,6 +325,8 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   if (job.record.service()) process.set_run_pass(job.record.run_pass());
   process.set_service_job(job.record.service() ? instance_of(job) : 0);
   launch.set_holds_units(!job.record.uses().empty());
+  launch.set_renews_units(launch.holds_units() && job.record.service() &&
+                          is_open(Gate::renewed_units, journal_.version()));
   launch.set_generation(job.record.generation());
   launch.set_job(job.id());
   if (!job.chunks().empty()) apply_frames(process, job, attempt.task());
@@ -525,6 +537,8 @@ void Attempts::fence_ended() {
     for (const std::shared_ptr<Placement>& attempt : batch) {
       if (leaves_calls_in_doubt(attempt->ending()) && loop_.now() < attempt->lease_ends)
         loop_.sleep_until(attempt->lease_ends);
+      while (attempt->ending().cause() == Ending::LOST && loop_.now() < attempt->units_end)
+        loop_.sleep_until(std::min(attempt->units_end, loop_.now() + kPauseAfterFailure));
       if (!journal_.pace()) return;
       record(*attempt);
     }

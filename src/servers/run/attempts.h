@@ -44,6 +44,8 @@ class Attempts {
   uint64_t take_epoch() { return ++last_epoch_; }
 
   std::shared_ptr<Placement> find(uint64_t epoch) const;
+  // For one that has not ended. A loss is then recorded once this lease has run out, and withholds nothing.
+  void renew_units(Placement& attempt);
   // For a call that shows this `Request::attempt`: `fenced` if that has ended. It blocks only to refuse.
   Result<void> admit_caller(uint64_t epoch);
   // Its task becomes `as`. KILLED and SKIPPED give way if it has already succeeded.

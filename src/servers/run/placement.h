@@ -33,6 +33,7 @@ struct Placement {
   bool lasts = false;       // It is a service that is expected to stay.
   bool may_have_pieces = false;
   Instant lease_ends = Instant::min();  // Until then a user's service may start its calls.
+  Instant units_end = Instant::min();   // If it renews its units: until then its process may run.
 
   uint64_t epoch() const { return record.fence().epoch(); }
   uint64_t processor() const { return record.fence().processor(); }

@@ -46,6 +46,7 @@ class PoolService : public proto::PoolService {
     const std::shared_ptr<Placement> attempt = farm->attempts.find(finished.fence().epoch());
     // Otherwise it has been recorded already, or given up with the boot that it was given to.
     if (attempt && farm->membership.is_from(*attempt, finished.boot())) {
+      attempt->units_end = Instant::min();
       proto::Ending ending = finished.ending();
       ending.mutable_unfinished()->resize(std::min(ending.unfinished().size(), kInlineLog));
       ending.mutable_reason()->resize(std::min(ending.reason().size(), kInlineLog));
@@ -59,6 +60,16 @@ class PoolService : public proto::PoolService {
       farm->attempts.wait_until_recorded(*attempt);
     }
     WICK_TRY(farm->journal.sync());
+    return proto::Nothing{};
+  }
+
+  Result<proto::Nothing> renew_units(Call& /*call*/, const proto::UnitsHolder& holder) override {
+    const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+    const std::shared_ptr<Placement> attempt = farm->attempts.find(holder.fence().epoch());
+    const bool runs = attempt && !attempt->has_ended() && farm->membership.is_from(*attempt, holder.boot());
+    if (runs) farm->attempts.renew_units(*attempt);
+    WICK_TRY(farm->journal.sync());
+    if (!runs) return fail(Code::fenced, "the attempt has been given up");
     return proto::Nothing{};
   }
 

@@ -12,6 +12,9 @@ constexpr int kTicksOfSilence = 6;
 constexpr Duration kTimeToRestart = 2s;
 static_assert((kTicksOfSilence + 1) * kTick + kCacheLease + kPortLease + 1s <= 5s,
               "a service must be back within 5 s of its processor's loss, with a second to start in");
+static_assert(kServiceUnitsLease + kPortLease + 1s <= 5s, "so must one that waits for its own units");
+static_assert(kServiceUnitsUsable - kServiceUnitsRenewal >= kTicksOfSilence * kTick,
+              "a service's units must outlast any silence that would not have moved it");
 
 }  // namespace
 

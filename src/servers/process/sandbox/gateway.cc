@@ -50,9 +50,15 @@ class LinuxGateway final : public Gateway {
     return {};
   }
 
-  void hold_callers(Instant deadline) override {
+  bool may_serve() const override { return client_.login.run_pass != Capability{}; }
+
+  void hold_callers(Instant deadline, const std::set<uint64_t>& spared) override {
     Threads holders(loop_);
-    for (const auto& [key, host] : hosts_) holders.spawn([=, host = host] { host->hold_callers(deadline); });
+    for (const auto& [key, host] : hosts_)
+      holders.spawn([=, host = host] { host->hold_callers(deadline, spared); });
+    hold_ = {deadline, spared};
+    attendants_changed_.notify_all();
+    attendants_changed_.wait_for([this] { return unheld_attendants_ == 0; }, deadline);
     holders.join();
     holds_callers_ = true;
   }
@@ -64,7 +70,8 @@ class LinuxGateway final : public Gateway {
       port_closed_.wait_for([this] { return hosts_.empty(); }, loop_.now() + kPatienceWithPorts);
     }
     ending.set_calls_in_doubt(calls_in_doubt_ > 0);
-    ending.set_replaced(told_of_replacement_ || !taken_over_.empty());
+    // The program may have taken a port from the gateway with its own login.
+    ending.set_replaced(told_of_replacement_ || !std::ranges::includes(attended_, taken_over_));
   }
 
  private:
@@ -108,14 +115,34 @@ class LinuxGateway final : public Gateway {
         const auto served = services_.find(words[1]);
         if (served == services_.end()) return fail(Code::not_found, "that port is not being served");
         return served->second->add_handler(stream);
+      } else if (words[0] == "attend" && words.size() == 2) {
+        return attend(words[1], stream);
       } else if (words[0] == "replaced" && words.size() == 1) {
         told_of_replacement_ = true;
         WICK_TRY(stream.write("ok"));
       } else {
         return fail(Code::invalid,
-                    "the gateway knows `call`, `capability`, `serve`, `handle` and `replaced`");
+                    "the gateway knows `call`, `capability`, `serve`, `handle`, `attend` and `replaced`");
       }
     }
+  }
+
+  // For a port that the program serves with its own login, until it hangs up or has held its callers.
+  Result<void> attend(const std::string& port, GatewayStream& stream) {
+    if (attended_.size() < kMaxConnections) attended_.insert(port);
+    ++unheld_attendants_;
+    const Finally done([this] {
+      --unheld_attendants_;
+      attendants_changed_.notify_all();
+    });
+    Threads asking(loop_);
+    asking.spawn([&] {
+      attendants_changed_.wait_for([this] { return hold_.has_value(); });
+      const int64_t milliseconds = std::max<int64_t>((hold_->first - loop_.now()) / 1ms, 0);
+      std::ignore = stream.write("hold", fmt::format("{} {}", milliseconds, fmt::join(hold_->second, " ")));
+    });
+    std::ignore = stream.read_header();
+    return {};
   }
 
   Result<void> relay_call(const Header& header, GatewayStream& stream) {
@@ -191,7 +218,7 @@ class LinuxGateway final : public Gateway {
         hosts_.erase(key);
         port_closed_.notify_all();
       });
-      taken_over_.erase(key);
+      taken_over_.erase(host->port().text());
       WICK_TRY(stream.write("ok"));
       watcher.spawn([&] {
         std::ignore = stream.read_header();
@@ -201,7 +228,7 @@ class LinuxGateway final : public Gateway {
         std::ignore = stream.write("ok");
       });
       const Result<void> served = host->serve(service);
-      if (!served && served.error().code == Code::version_conflict) taken_over_.insert(key);
+      if (!served && served.error().code == Code::version_conflict) taken_over_.insert(host->port().text());
       WICK_TRY(served);
     }
     watcher.join();
@@ -216,8 +243,12 @@ class LinuxGateway final : public Gateway {
   Descriptor socket_;
   std::map<std::string, RelayedService*> services_;            // By key.
   std::map<std::string, std::shared_ptr<UserService>> hosts_;  // Theirs, which a waiter may keep.
-  std::set<std::string> taken_over_;                           // The keys whose ports a newer instance has.
-  size_t calls_in_doubt_ = 0;                                  // In progress, or ended with no known outcome.
+  std::set<std::string> taken_over_;                           // The ports that a newer instance has.
+  std::set<std::string> attended_;  // Those that the program has served with its own login.
+  size_t unheld_attendants_ = 0;
+  std::optional<std::pair<Instant, std::set<uint64_t>>> hold_;  // The arguments of `hold_callers`.
+  Signal attendants_changed_{loop_};
+  size_t calls_in_doubt_ = 0;  // In progress, or ended with no known outcome.
   bool told_of_replacement_ = false;
   bool holds_callers_ = false;
   bool concluded_ = false;
