@@ -21,6 +21,14 @@ def recover(ground: Ground, names: list[str]) -> Any:
     return json.loads(ground.wick("recover", *names, "--yes", "--json", "--timeout", "2m"))
 
 
+def resume_jobs(ground: Ground) -> None:
+    """A recovery that may have lost changes pauses the queue's jobs, and tells the operator to do this."""
+    with wick.connect(dir=ground.dir) as admin:
+        for job in admin.jobs(unfinished=True, all=True):
+            if job.status().paused:
+                job.resume()
+
+
 def remove_replica(ground: Ground, name: str) -> None:
     shutil.rmtree(ground.disks[name].folder / "replica")
     ground.disks[name].sync()
@@ -48,6 +56,7 @@ def recover_from_a_majority(ground: Ground) -> Iterator[object]:
     away = some(names, min(map(len, ground.groups)) // 2)
     ground.start([name for name in names if name not in away])
     recover(ground, [name for name in ground.servers if name not in away])
+    resume_jobs(ground)
     yield away
     for name in away:
         readmit(ground, name)
@@ -64,11 +73,7 @@ def recover_from_a_minority(ground: Ground) -> Iterator[object]:
     ground.start(names)
     yield names
     recover(ground, ground.servers)
-    # Such a recovery pauses the queue's jobs, and tells the operator to resume them.
-    with wick.connect(dir=ground.dir) as admin:
-        for job in admin.jobs(unfinished=True, all=True):
-            if job.status().paused:
-                job.resume()
+    resume_jobs(ground)
 
 
 def upgrade(ground: Ground, names: list[str]) -> None:
