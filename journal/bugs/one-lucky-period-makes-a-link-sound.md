@@ -1,6 +1,6 @@
 # One lucky period makes a link pass for sound
 
-**Found by** `LossyLinks.GetNoDetourIfAllAreAsBad`, when an unrelated change of a packet's size moved the simulator's random stream.
+**Found by** `LossyLinks.GetNoDetourIfAllAreAsBad`, when an unrelated change moved the simulator's random stream.
 
 **Symptom.** When every link's loss rose from 20% to 40%, a server sent its packets through a third for a minute, over two links that were each as bad. That happened at 15 of 120 seeds.
 
