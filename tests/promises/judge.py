@@ -175,7 +175,8 @@ def sharing(events: list[Event]) -> Iterator[str]:
         certain = {write["line"] for write in tried
                    if write["outcome"] == "ok" and write["end"] < look["start"]}
         # An exclusive file shows, empty, once a second machine has asked for its name.
-        rivals = [write for write in tried if write["op"] == "claim" and write["start"] < look["end"]]
+        rivals = {(write["who"], write.get("by")) for write in tried
+                  if write["op"] == "claim" and write["start"] < look["end"]}
         is_wrongly_empty = look.get("lines") == [] and len(rivals) < 2
         if not certain <= set(lines) <= possible or len(set(lines)) < len(lines) or is_wrongly_empty:
             yield f"a shared file lacks {certain - set(lines)}, or has a line too many: {look}"

@@ -48,7 +48,7 @@ def creates(log: Recorder, door: Python, other: Python, kind: str) -> None:
     what, folder = random.choice(sorted(CREATES)), random.choice(FOLDERS)
 
     def job() -> None:
-        with log.call("claim", path=file, line=(line := uuid.uuid4().hex)):
+        with log.call("claim", by="job", path=file, line=(line := uuid.uuid4().hex)):
             words = ["sh", "-c", CREATES[what].format(kind), f"/wick{name}"]
             submitted = door.submit(words, input=f"{line}\n".encode())
             try:
@@ -60,7 +60,7 @@ def creates(log: Recorder, door: Python, other: Python, kind: str) -> None:
                 raise Failed("exists" if "File exists" in said else "unknown", said)
 
     def rival() -> None:
-        with log.call("claim", path=file, line=(line := uuid.uuid4().hex)):
+        with log.call("claim", by="rival", path=file, line=(line := uuid.uuid4().hex)):
             if what == "folder":
                 other.mkdir(name)
             other.put(file, f"{line}\n".encode(), if_version=0 if what == "file" else None)

@@ -56,7 +56,8 @@ class Links(MountTest):
         return shell(f'{exports}wick() {{ "{WICK}" "$@"; }}; cd "$1"; {script}', self.a, folder)
 
     def expect_no_harm(self, removers=REMOVERS[:4]):
-        before = shell("find assets; grep -r . assets", self.b)
+        library = "find assets -printf '%p %m %s %l\\n'; grep -r . assets"
+        before = shell(library, self.b)
         for remover in removers:
             # The view afterwards comes from the caches that saw the removals.
             script = f"({remover}) 2> /dev/null || :; ({LOOK}) > seen"
@@ -66,7 +67,7 @@ class Links(MountTest):
                     (self.a / "shot").mkdir(exist_ok=True)
                     self.link()
                     run(script)
-                    self.assertEqual(shell("find assets; grep -r . assets", self.b), before)
+                    self.assertEqual(shell(library, self.b), before)
                     self.assertEqual((self.b / "seen").read_text(), (self.local / "seen").read_text())
 
     def expect_as_on_a_local_disk(self, script):

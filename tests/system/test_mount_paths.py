@@ -40,9 +40,9 @@ class PathsTest(MountTest):
         shell("mkdir -p deep/1/2/3/4/5/6/7/8; touch deep/1/2/3/4/5/6/7/8/f", self.a)
         for name in ("m", "1/m"):
             self.cluster.run("ln", f"{self.name}/deep", f"{self.name}/assets/{name}")
-        before = shell("find assets", self.b)
+        before = shell("find assets deep", self.b)
         shell("rm -rf shot", self.a)
-        self.assertEqual(shell("find assets", self.b), before)
+        self.assertEqual(shell("find assets deep", self.b), before)
 
     def test_a_walk_that_starts_inside_a_link_may_remove(self):
         self.link_assets()

@@ -125,7 +125,8 @@ class Promises(unittest.TestCase):
         append = self.good("append")[0]
         self.caught(judge.sharing, "lacks {'lost'}", {**append, "line": "lost"})
         alone = {**self.good("claim")[0], "path": "/alone", "outcome": "unknown"}
-        self.caught(judge.sharing, "/alone", alone, {**alone, "op": "lines", "outcome": "ok", "lines": []})
+        empty = {**alone, "op": "lines", "outcome": "ok", "lines": []}
+        self.caught(judge.sharing, "/alone", alone, alone, empty)
         self.caught(judge.sharing, "two exclusive", self.good("claim")[0])
         self.caught(judge.sharing, "a frame", {**self.good("crowd", status=0)[0], "frames": 7})
 

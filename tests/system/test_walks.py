@@ -276,6 +276,10 @@ class Faults(ClusterTest):
             redirected = ["bash", "-c", 'exec "$@" > "$0"', str(mount.path / words[0])]
             with source.start(*words, wrapper=redirected, stderr=subprocess.DEVNULL) as run:
                 self.assertEqual(run.wait(), 1)
+        # If its parent is the opener, that is told.
+        output = os.open(mount.path / "inherited", os.O_WRONLY | os.O_CREAT)
+        source.start("cat", "/tree/file", stdout=output, stderr=subprocess.DEVNULL).wait()
+        self.assertRaises(OSError, os.close, output)
 
     def names_after_stopping_a_seal(self, number):
         cluster = self.new_cluster().up()
