@@ -44,6 +44,8 @@ What is given up is in the changelog. The largest loss is that `dash -c 'tool > 
 - A comparison with a local disk by somebody who had written none of it found five more. A link or rename did not collect a mapping's stores, so a linked file stayed zeros. `ftruncate` left the tail of another machine's
   longer version. A crashed file was dropped only at its release, so `mv f f.bad` lost both names while a helper lived. The death of an earlier opener dropped a later one's file. And a file stayed a log after its appender had gone.
 - A lookup that met another's update in place found the inode current, and returned before Linux had the new size. The exact model caught it once, on a loaded machine. A lookup or lock now waits for that turn to end.
+- The same comparison found zeros in 5 to 10 reads of 700 growths, of a file that was open for writing too. Only a follower's requests for the size had waited for its growth.
+- Copies were first sought only below descriptor 20. With 17 other files open, closing a copy, as NumPy's `save` does, then published half a file.
 
 ## What it costs
 

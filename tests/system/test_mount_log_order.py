@@ -21,6 +21,8 @@ print(flush=True)
 while not (text := os.pread(log, 4096, 0)).endswith(b"."):
     assert text and 0 not in text, text"""
 OPENS = 'log = os.open("log", os.O_RDONLY)'
+READS_THE_END = """pread = os.pread
+os.pread = lambda file, size, _: pread(file, size, max(0, os.fstat(file).st_size - 3000))"""
 IS_SENT_IT = f"""here, there = socket.socketpair()
 if not os.fork():
     {OPENS}; here.close(); socket.send_fds(there, [b"."], [log]); there.recv(1); os._exit(0)
@@ -55,6 +57,16 @@ class LogOrderTest(MountTest):
                 shell(f"printf {letter} >> log", self.b)
                 os.stat(self.a / "log")
             self.assertEqual([reader.wait() for reader in readers], [0] * 3)
+
+    def test_nor_those_of_a_file_that_is_open_for_writing_and_grows_in_place(self):
+        (self.b / "log").write_text("first")
+        own = self.open("r+b")
+        readers = self.start_readers(self.a, f"{OPENS}\n{READS_THE_END}")
+        for turn in range(600):
+            with open(self.b / "log", "a") as log:
+                log.write("x" * 777 if turn < 599 else ".")
+            os.stat(self.a / "log") if turn % 2 else fcntl.flock(own, fcntl.LOCK_SH)
+        self.assertEqual([reader.wait() for reader in readers], [0] * 3)
 
     def start_readers(self, folder, start):
         words = [sys.executable, "-c", READER.format(start)]

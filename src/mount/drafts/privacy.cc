@@ -8,8 +8,6 @@
 namespace wick::mount {
 namespace {
 
-// Shells keep their copies at low numbers. One that is missed only publishes the file early.
-constexpr int kCopiesBelow = 20;
 // A program may make the file its standard error after it has written a header.
 constexpr Duration kLookPeriod = 10ms;
 constexpr uint32_t kFirstWritesLookedAt = 4;
@@ -41,9 +39,8 @@ void Privacy::note_write(Inode& file, pid_t thread) const {
 bool Privacy::keeps_copy(Inode& file, pid_t thread, const Closer& closer) const {
   if (closer.stage != Closer::Stage::running)
     return closer.stage == Closer::Stage::in_execve && file.entry.size == 0;
-  const auto is_copy = [&](int descriptor) { return processes_.writes_to(thread, descriptor, file.number); };
-  if (is_copy(STDERR_FILENO)) return file.writing->is_log = true;
-  return std::ranges::any_of(std::views::iota(0, kCopiesBelow), is_copy);
+  if (processes_.writes_to(thread, STDERR_FILENO, file.number)) return file.writing->is_log = true;
+  return processes_.any_descriptor_writes_to(thread, file.number);
 }
 
 // The shell's next step may be `2>&1`, which Linux does not report. If the command then dies before it

@@ -20,6 +20,8 @@ constexpr Duration kPatienceWithProc = 1s;
 constexpr Duration kThreadStaysFor = 50ms;
 
 constexpr int kMostAncestors = 64;
+// A copy that is missed only publishes its file early.
+constexpr size_t kMostDescriptors = 1024;
 
 // The numbers in a `stat` file, by their place in proc(5).
 class StatColumns {
@@ -121,6 +123,12 @@ bool Processes::spares_no_target(pid_t thread) const {
 
 bool Processes::writes_to(pid_t thread, int descriptor, uint64_t inode_number) const {
   return writes_through(*folder_, thread, descriptor, {device_, inode_number});
+}
+
+bool Processes::any_descriptor_writes_to(pid_t thread, uint64_t inode_number) const {
+  const std::vector<int> descriptors = folder_->numbers(fmt::format("{}/fdinfo", thread));
+  return std::ranges::any_of(descriptors | std::views::take(kMostDescriptors),
+                             [&](int descriptor) { return writes_to(thread, descriptor, inode_number); });
 }
 
 bool Processes::has_as_standard_error(pid_t process, uint64_t inode_number) const {

@@ -57,6 +57,8 @@ class Processes {
   // Whether that descriptor is open for writing to the inode. The thread must be waiting for the mount, and
   // not in `execve`.
   bool writes_to(pid_t thread, int descriptor, uint64_t inode_number) const;
+  // The same for all its descriptors, unless it has very many.
+  bool any_descriptor_writes_to(pid_t thread, uint64_t inode_number) const;
   // These two are for any process, and block.
   bool has_as_standard_error(pid_t process, uint64_t inode_number) const;
   bool has_mapped(pid_t process, uint64_t inode_number) const;

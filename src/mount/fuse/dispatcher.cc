@@ -410,6 +410,9 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       if (by_handle) note_size_asker(*inode, request.thread());
+      // No read of the end may begin while the file grows, since it could be given the zeros of the old last
+      // page.
+      std::ignore = tree.kernel_turns.wait_for_changes(*inode, tree.client.deadline());
       if (writes) return get_attributes(tree, request, inode);
       collect_all_stores(tree, *inode);
       catch_up(tree, *inode);
