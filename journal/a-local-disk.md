@@ -46,6 +46,8 @@ What is given up is in the changelog. The largest loss is that `dash -c 'tool > 
 - A lookup that met another's update in place found the inode current, and returned before Linux had the new size. The exact model caught it once, on a loaded machine. A lookup or lock now waits for that turn to end.
 - The same comparison found zeros in 5 to 10 reads of 700 growths, of a file that was open for writing too. Only a follower's requests for the size had waited for its growth.
 - Copies were first sought only below descriptor 20. With 17 other files open, closing a copy, as NumPy's `save` does, then published half a file.
+- During an update, a mapping's page was compared only with the old version. One that had been read again already made another machine's bytes count as changes, and 1 run in 4 lost stores. It is now compared with both.
+- The exact model's stories shared their mounts, so one's unlock published another's edit, as it should. Each now has its own.
 
 ## What it costs
 

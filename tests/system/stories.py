@@ -23,11 +23,14 @@ AT_ONCE = 8
 class StoriesTest(MountTest):
     shape = {"workstations": 3, "processors": 1, "slots": AT_ONCE}
 
+    def folder_on(self, machine):
+        return getattr(self, machine)
+
     @contextlib.contextmanager
     def agent(self, machine):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         with (self.cluster.start("run", "--cwd", self.name, "--", *AGENT, **pipes) if machine == "job"
-              else subprocess.Popen(AGENT, cwd=getattr(self, machine), **pipes)) as agent:
+              else subprocess.Popen(AGENT, cwd=self.folder_on(machine), **pipes)) as agent:
             try:
                 yield agent
             except AssertionError:

@@ -141,7 +141,8 @@ frame = open("frame", "w"); frame.write("half"); frame.flush(); os.system("true"
         self.check_opener_crashes("""python3 -c '
 import os
 others = [open("/dev/null") for _ in range(200)]
-frame = open("frame", "wb", 0); frame.write(b"half"); os.close(os.dup(frame.fileno())); os.abort()'""", "half")
+frame = open("frame", "wb", 0); frame.write(b"half")
+os.close(os.dup(frame.fileno())); os.abort()'""", "half")
 
     def test_a_shell_that_keeps_its_descriptor_has_not_closed_the_file(self):
         self.check_opener_crashes("bash -c 'exec 3> frame; echo one >&3; echo two >&3; kill -SEGV $$'",

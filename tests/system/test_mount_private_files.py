@@ -4,10 +4,20 @@ import errno
 import mmap
 import os
 import subprocess
+import sys
 
 from cluster import eventually
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
+
+# It counts in words of its own, which share their pages with another machine's.
+COUNTER = """import mmap, os, random, sys, time
+file = os.open("f", os.O_RDWR)
+words = memoryview(mmap.mmap(file, 0)).cast("I")
+for count in range(1, 40_001):
+    words[random.randrange(int(sys.argv[1]), len(words), 64)] += 1
+    count % 20 or time.sleep(.001)
+    count % 100 or os.fsync(file)"""
 
 
 class PrivateFiles(MountTest):
@@ -123,6 +133,16 @@ class PrivateFiles(MountTest):
                          f"for at in range({own}, 10_000, 10)]; m.close(); f.close()")
         self.assertEqual([writer.answer() for writer in writers], ["ok", "ok"])
         self.assertTrue((self.b / "f").read_bytes() == b"AB........" * 1000)
+
+    def test_they_lose_no_store_while_lookups_bring_them_up_to_date(self):
+        (self.a / "f").write_bytes(bytes(1 << 16))
+        counters = [subprocess.Popen([sys.executable, "-c", COUNTER, str(own)], cwd=folder)
+                    for own, folder in enumerate((self.a, self.b))]
+        while None in [counter.poll() for counter in counters]:
+            os.stat(self.a / "f"), os.stat(self.b / "f")
+        self.assertEqual([counter.returncode for counter in counters], [0, 0])
+        words = memoryview((self.a / "f").read_bytes()).cast("I")
+        self.assertEqual([sum(words[own::64]) for own in (0, 1)], [40_000] * 2)
 
     def test_the_version_before_a_file_that_grew_while_it_was_open_is_the_one_to_restore(self):
         for script in "{ sync f; printf ne; sync f; printf w; } > f", "sh -c 'printf new >&2' 2> f":

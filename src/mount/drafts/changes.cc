@@ -55,8 +55,11 @@ void Changes::resize(uint64_t size, uint64_t new_size) {
 void Changes::store(uint64_t size, uint64_t offset, std::string_view before, std::string_view after) {
   if (replace_ || written_.size() >= kMostExactRanges) return write(size, offset, after.size());
   write(size, offset, 0);
-  for_each_difference(before, after,
-                      [&](size_t start, size_t length) { write(size, offset + start, length); });
+  for (size_t at = 0; at < after.size(); ++at) {
+    const size_t start = at;
+    while (at < after.size() && after[at] != before[at]) ++at;
+    if (at > start) write(size, offset + start, at - start);
+  }
 }
 
 void Changes::follow(const Changes& earlier) {

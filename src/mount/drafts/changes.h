@@ -20,7 +20,7 @@ class Changes {
   void append(uint64_t size) { tail_ = tail_.value_or(size); }
   void write(uint64_t size, uint64_t offset, uint64_t length);
   void resize(uint64_t size, uint64_t new_size);
-  // For a page of a mapping, of which only the bytes that differ have been stored to.
+  // For a page of a mapping, of which only the bytes that differ have been stored to. Both are as long.
   void store(uint64_t size, uint64_t offset, std::string_view before, std::string_view after);
   // Puts these after changes that were never published.
   void follow(const Changes& earlier);
@@ -53,17 +53,5 @@ class Changes {
   uint64_t extended_to_ = 0;
   std::optional<uint64_t> tail_;  // Where the first append began. All from there on goes at the base's end.
 };
-
-// Calls `visit` with the start and length of each run of `after` that differs from `before`, which is taken
-// to go on with zeros.
-template <typename Visit>
-void for_each_difference(std::string_view before, std::string_view after, Visit visit) {
-  const auto differs = [&](size_t at) { return after[at] != (at < before.size() ? before[at] : '\0'); };
-  for (size_t at = 0; at < after.size(); ++at) {
-    const size_t start = at;
-    while (at < after.size() && differs(at)) ++at;
-    if (at > start) visit(start, at - start);
-  }
-}
 
 }  // namespace wick::mount

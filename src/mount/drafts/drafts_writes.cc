@@ -42,16 +42,26 @@ Result<void> Drafts::store(Inode& inode, const Write& write) {
   if (inode.has_stale_pages && !old)
     return fail(Code::version_conflict, "its mapped pages have bytes that were never written");
   const uint64_t size = inode.entry.size;
-  Bytes before;
-  if (!writing.replaces())
-    before = WICK_TRY((old ? old : writing.draft)->read(write.offset, write.data.size()));
-  writing.record([&](Changes& changes) { changes.store(size, write.offset, before.view(), write.data); });
-  if (!old || writing.replaces()) return writing.draft->write(write.offset, write.data);
-  Result<void> written;
-  for_each_difference(before.view(), write.data, [&](size_t start, size_t length) {
-    if (written) written = writing.draft->write(write.offset + start, write.data.substr(start, length));
-  });
-  return written ? old->write(write.offset, write.data) : written;
+  if (writing.replaces()) {
+    writing.record([&](Changes& changes) { changes.write(size, write.offset, write.data.size()); });
+    return writing.draft->write(write.offset, write.data);
+  }
+  std::string before(WICK_TRY(writing.draft->read(write.offset, write.data.size())).view());
+  before.resize(write.data.size());
+  std::string after(write.data);
+  // During an update the page may have been read from either version, so a store differs from both.
+  if (old) {
+    std::string older(WICK_TRY(old->read(write.offset, write.data.size())).view());
+    older.resize(write.data.size());
+    for (size_t at = 0; at < after.size(); ++at) {
+      if (after[at] == older[at]) after[at] = before[at];
+    }
+    WICK_TRY(old->write(write.offset, write.data));
+  }
+  writing.record([&](Changes& changes) { changes.store(size, write.offset, before, after); });
+  // A page may reach past the end of a version that has become shorter.
+  while (write.offset + after.size() > size && after.ends_with('\0')) after.pop_back();
+  return after.empty() ? Result<void>() : writing.draft->write(write.offset, after);
 }
 
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
