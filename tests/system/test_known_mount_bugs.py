@@ -55,3 +55,27 @@ class KnownMountBugs(MountTest):
             self.addCleanup(os.close, folder)
         fcntl.flock(here, fcntl.LOCK_EX)
         self.assertRaises(OSError, fcntl.flock, there, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    @known_bug("two machines that have both locked a file before either stores to it keep each other out")
+    def test_one_of_two_machines_may_use_a_locked_and_mapped_file(self):
+        # These are the first calls that SQLite makes on a WAL database's shared memory.
+        (self.a / "db-shm").write_bytes(bytes(4096))
+        first, second = Holder(self, self.a), Holder(self, self.b)
+        lock = "fcntl.lockf(f, fcntl.LOCK_{} | fcntl.LOCK_NB, 1, {})".format
+        for each in first, second:
+            self.assertEqual(each(f"f = os.open('db-shm', os.O_RDWR); {lock('SH', 128)}"), "ok")
+        self.assertEqual(first(f"{lock('EX', 120)}; pages = mmap.mmap(f, 0); pages[0] = 1"), "ok")
+        self.assertEqual(first("fcntl.lockf(f, fcntl.LOCK_UN, 1, 120)"), "ok")
+        self.assertIn("ok", [each(lock("EX", 120)) for each in (first, second)])
+
+    @known_bug("a follower of a shared log gets ESTALE once its own machine has changed the log's mode")
+    def test_a_follower_outlasts_a_change_of_mode(self):
+        (self.a / "log").write_text("first\n")
+        with open(self.a / "log", "ab", 0) as log:
+            follower = Holder(self, self.a)
+            self.assertEqual(follower("f = open('log'); f.read(); os.fchmod(f.fileno(), 0o664)"), "ok")
+            log.write(b"here\n")
+            with open(self.b / "log", "a") as theirs:
+                theirs.write("there\n")
+            os.fsync(log.fileno())
+            self.assertEqual(follower("f.read()"), "ok")

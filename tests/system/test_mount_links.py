@@ -5,10 +5,12 @@ import os
 import shutil
 import sys
 import tempfile
+import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import WICK
+from cluster import WICK, known_bug
 from mounts import MountTest, failing_with, shell
 
 FILL = """mkdir -p assets/1/2/3 shot; ln -s a assets/s
@@ -148,6 +150,34 @@ class Links(MountTest):
             ln -sfn ../assets/1 third; readlink third; cat third/a; rm third
             ln assets fourth; echo file > new; mv -T new fourth; cat fourth; rm fourth
             find . -printf '%p %y\\n' | sort""")
+
+    @known_bug("a link's name is missing for an instant while a symlink is renamed onto it")
+    def test_it_is_replaced_in_one_step(self):
+        link, replaced = self.b / "shot/assets", threading.Event()
+
+        def is_always_there():
+            while link.is_symlink():
+                if replaced.is_set():
+                    return True
+            return False
+
+        with ThreadPoolExecutor() as pool:
+            watch = pool.submit(is_always_there)
+            try:
+                shell("ln -s ../assets new; mv -T new shot/assets", self.a)
+            finally:
+                replaced.set()
+        self.assertTrue(watch.result())
+
+    @known_bug("unpacking an archive over a link puts a symlink that leads nowhere in its place")
+    def test_it_outlasts_being_unpacked_over_itself(self):
+        shell("tar cf shot.tar shot; tar xf shot.tar --no-same-owner", self.a)
+        self.assertTrue((self.b / "shot/assets/a").exists())
+
+    @known_bug("inside a link that has been renamed, the working directory's path leads nowhere")
+    def test_the_working_directory_follows_its_rename(self):
+        path = shell('mv "$1/assets" "$1/props"; env pwd -P', self.a / "shot/assets", self.a / "shot").strip()
+        self.assertTrue(os.path.isdir(path))
 
     def test_its_hidden_name_is_the_directory_but_is_never_listed_or_changed(self):
         self.link(LONGEST)
