@@ -2,8 +2,9 @@
 
 import json
 
+from cluster import known_bug
 from mounts import shell
-from outputs import OLD, OutputTest, files_in
+from outputs import OLD, OutputTest, files_in, python
 
 
 class OutputRules(OutputTest):
@@ -81,6 +82,28 @@ class OutputRules(OutputTest):
                     said = self.job(each, "--output=list", status=0 if text else 125).stderr
                     self.assertEqual(b"has not written it afresh" in said, text is None, said)
                 self.assertEqual((self.b / "list").read_text(), text or "old")
+
+    def test_a_tasks_touch_does_not_accept_it_even_as_a_log(self):
+        for script, text in ((": >> list; touch list", "old"), ("touch list; printf + >> list", "old"),
+                             (python('with open("list", "a") as f: os.utime(f.fileno())'), "old"),
+                             ("printf + >> list; touch list", "old+")):
+            with self.subTest(script):
+                self.clear(OLD)
+                self.job("printf dropped > list; touch stamp; exit 1", "--output=list", status=1)
+                for each in script, "cat list":
+                    said = self.job(each, "--output=list", status=125).stderr
+                    self.assertIn(b"has not written it afresh", said)
+                self.assertEqual((self.b / "list").read_text(), text)
+
+    def test_a_sound_log_that_is_touched_stays_a_log(self):
+        self.clear(OLD)
+        self.job("exec 3>> list; touch list; printf + >&3; exit 1", "--output=list", status=1)
+        self.assertEqual(files_in(self.b), {"list": b"old+"})
+
+    @known_bug("an open for appending publishes a missing output, although the task goes on to rewrite it")
+    def test_a_failed_task_leaves_no_output_that_it_had_first_opened_for_appending(self):
+        self.job(": >> list; printf half > list; exit 1", "--output=list", status=1)
+        self.assertEqual(files_in(self.b), {})
 
     def test_a_retry_cannot_add_to_what_its_first_attempt_has_dropped(self):
         for before in ":", OLD:

@@ -244,6 +244,8 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
     if ((which & FUSE_SET_ATTR_SIZE) == 0) {
+      if ((which & FUSE_SET_ATTR_MTIME) != 0)
+        WICK_TRY(before_touch(tree, {inode->parent, inode->entry.name}));
       const InodeRef owner = owner_of_attributes(tree, inode);
       const Finally tell([&] {
         if (owner == inode) return;

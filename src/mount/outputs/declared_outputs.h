@@ -51,10 +51,10 @@ class DeclaredOutputs {
   bool is_journal(const std::string& name) const;
   // Keeps the shared index from hiding a lookup of an output.
   void keep_from(IndexFeeder& index) const;
-  bool covers(const Place& place) const {
-    return paths_by_name_.contains(place.name) && !is_log(place) &&
-           (recognised_.contains(place.key()) || paths_.contains(place.path()));
+  bool declares(const Place& place) const {
+    return may_cover(place.name) && (recognised_.contains(place.key()) || paths_.contains(place.path()));
   }
+  bool covers(const Place& place) const { return declares(place) && !is_log(place); }
   bool is_log(const Place& place) const { return logs_.contains(place.key()); }
   bool is_rewritten(const Place& place) const { return rewritten_.contains(place.key()); }
   // For any open that can write. Never blocks.

@@ -52,6 +52,11 @@ Result<bool> DroppedOutputs::was_outdated(Output& output) {
   return output.was_outdated.emplace(found && found->entry().outdated());
 }
 
+Result<bool> DroppedOutputs::was_outdated(const Place& output) {
+  note(output, false, false);
+  return was_outdated(outputs_.at(output.key()));
+}
+
 Result<void> DroppedOutputs::mark_one(const Client& client, Output& output, bool has_failed) {
   if (!has_failed) WICK_TRY(was_outdated(output));
   const Place place = output.place;

@@ -19,6 +19,8 @@ class DroppedOutputs {
 
   // For an output that may be about to change. With `now`, it counts as changed already.
   void note(const Place& output, bool has_old_version, bool now);
+  // Whether the name had the mark before this task could give it one. Blocks.
+  Result<bool> was_outdated(const Place& output);
   // Fails if one of these held drafts is its name's outdated version, or an edit of that. Blocks.
   Result<void> check_afresh(std::span<const InodeRef> held);
   // Before a change to any other name. Blocks. If it fails, so do the job and all its later changes.

@@ -97,6 +97,12 @@ Result<void> before_replacing(Tree& tree, const Place& place) {
   return tree.old_reads.check_replacing(place);
 }
 
+// The servers take a new time for the acceptance of an outdated version, and would get a log's at once.
+Result<void> before_touch(Tree& tree, const Place& place) {
+  if (!place.parent || !tree.outputs.declares(place) || tree.outputs.is_rewritten(place)) return {};
+  return WICK_TRY(tree.dropped_outputs.was_outdated(place)) ? before_rewrite(tree, place) : Result<void>();
+}
+
 Result<void> before_write(Tree& tree, const Inode& file, const Write& write) {
   if (!file.parent || !tree.outputs.may_cover(file.entry.name)) return {};
   if (write.kind != WriteKind::appended) return before_rewrite(tree, {file.parent, file.entry.name});

@@ -17,6 +17,8 @@ Result<void> note_lookup(Tree& tree, const Place& place, const Inode* found);
 Result<void> before_rewrite(Tree& tree, const Place& place);
 // The same if the file is to be emptied, replaced or removed.
 Result<void> before_replacing(Tree& tree, const Place& place);
+// For a change of mode or time.
+Result<void> before_touch(Tree& tree, const Place& place);
 Result<void> before_write(Tree& tree, const Inode& file, const Write& write);
 // For a draft that a close may publish. Spoils it if it would undo an output that has appeared since its
 // open.
