@@ -78,19 +78,29 @@ TEST(Stalls, MovesIntoADeepTreeDoNotHoldUpOthers) {
 TEST(Stalls, AThousandUnrelatedMovesOfDirectoriesAllGetTheirTurn) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     constexpr size_t kMovers = 1000;
-    const auto path = [](size_t mover, const char* rest) { return "/shot" + std::to_string(mover) + rest; };
+    const auto path = [](size_t mover, const std::string& rest) {
+      return "/shot" + std::to_string(mover) + rest;
+    };
+    const std::array<std::string, 3> takes = {"/a", "/b", "/c"};
     for (size_t mover = 0; mover < kMovers; ++mover) {
-      names.make(path(mover, "/work/take"));
+      for (const std::string& take : takes) names.make(path(mover, "/work" + take));
       names.make(path(mover, "/done"));
     }
     cluster.world().network().delay = 500us;
     cluster.world().network().loss = 0.02;
-    size_t failed = 0;
-    must(parallel_for(cluster.loop(), kMovers, kMovers, [&](size_t mover) {
-      if (!names.rename(names.at(path(mover, "/work/take")), names.at(path(mover, "/done/take")))) ++failed;
+    Loop& loop = cluster.loop();
+    const Instant began = loop.now();
+    Duration slowest{};
+    must(parallel_for(loop, kMovers, kMovers, [&](size_t mover) {
+      for (const std::string& take : takes) {
+        const Instant asked = loop.now();
+        EXPECT_OK(names.rename(names.at(path(mover, "/work" + take)), names.at(path(mover, "/done" + take))));
+        slowest = std::max(slowest, loop.now() - asked);
+      }
       return Result<void>();
     }));
-    EXPECT_EQ(failed, 0);
+    // Nobody waits for as long as two moves of everybody take.
+    EXPECT_LT(slowest, (loop.now() - began) * 2 / std::ssize(takes));
   });
 }
 
