@@ -124,7 +124,9 @@ class Exporter {
     WICK_TRY(begin(
         {level.branch.path(), TarEntry::Type::directory, 0, directory.mode, directory.modified, "", seal}));
     level.copy = directory.home && !levels_.empty() ? levels_.back().copy : ++copies_;
-    places_.wrote_directory(directory.capability.object, level.branch.path());
+    // An import makes a copy writable, so whoever could only read the original must not share it with others.
+    if (level.copy == 1 || directory.sealed || directory.capability.allows(top_rights_ & kWrite))
+      places_.wrote_directory(directory.capability.object, level.branch.path());
     levels_.push_back(std::move(level));
     return {};
   }

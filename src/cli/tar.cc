@@ -10,6 +10,7 @@
 #include <array>
 #include <charconv>
 #include <clocale>
+#include <cstdlib>
 #include <cstring>
 #include <functional>
 #include <utility>
@@ -134,6 +135,15 @@ Duration time_of(archive_entry* entry, const std::function<std::string()>& read_
   return whole < 0s ? whole - fraction : whole + fraction;
 }
 
+template <typename Work>
+auto in_utf8(Work work) {
+  static const locale_t kUtf8 = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const locale_t before = uselocale(kUtf8);
+  const auto result = work();
+  uselocale(before);
+  return result;
+}
+
 // libarchive marks an entry as `hdrcharset=BINARY` if a name in it is no text of the locale, and warns. GNU
 // tar then warns too, so all that is UTF-8 goes unmarked.
 bool write_header(archive* writer, archive_entry* header, const TarEntry& entry) {
@@ -144,10 +154,7 @@ bool write_header(archive* writer, archive_entry* header, const TarEntry& entry)
   if (const std::string names = entry.path + entry.link;
       std::ranges::adjacent_find(names, is_surrogate) != names.end())
     archive_entry_copy_gname(header, "\xff");
-  static const locale_t kUtf8 = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  const locale_t before = uselocale(kUtf8);
-  const int status = archive_write_header(writer, header);
-  uselocale(before);
+  const int status = in_utf8([&] { return archive_write_header(writer, header); });
   return status == ARCHIVE_OK || status == ARCHIVE_WARN;
 }
 
@@ -200,7 +207,9 @@ Result<void> TarWriter::begin(const TarEntry& entry) {
     const std::string letters = rights_text(*entry.link_rights);
     archive_entry_xattr_add_entry(header.get(), kLinkAttribute, letters.data(), letters.size());
   }
-  if (entry.data) {
+  // libarchive shortens a sparse entry's long path unless that is text, so such a file's holes are written
+  // out.
+  if (entry.data && in_utf8([&] { return std::mbstowcs(nullptr, entry.path.c_str(), 0); }) != SIZE_MAX) {
     const auto add = [&](uint64_t offset, uint64_t size) {
       archive_entry_sparse_add_entry(header.get(), static_cast<int64_t>(offset), static_cast<int64_t>(size));
     };

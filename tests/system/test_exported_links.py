@@ -82,7 +82,7 @@ class ExportedLinks(ClusterTest):
         self.w.save(f"{outside}/texture", os.urandom(MEGABYTE))
         self.w.save(f"{outside}-file", b"lent")
         for name in ("a/library", "b/library"):
-            self.link(name, outside, "r")
+            self.link(name, outside, "rw" if name[0] == "a" else "r")
         self.link("file", f"{outside}-file", "r")
         exported = self.round_trip()
         self.assertEqual([line.split(": ")[1] for line in exported.stderr.decode().splitlines()],
@@ -91,6 +91,25 @@ class ExportedLinks(ClusterTest):
         self.assert_shares("b/library", "a/library", "r")
         self.assertEqual(self.w.read(f"{self.copy}/b/library/texture"), self.w.read(f"{outside}/texture"))
         self.assertEqual(self.w.read(f"{self.copy}/file"), b"lent")
+
+    def test_a_read_only_links_copy_is_shared_with_nobody(self):
+        outside = f"{self.top}-outside"
+        self.w.mkdir(f"{outside}/inner", parents=True)
+        self.w.save(f"{outside}/inner/texture", b"good")
+        self.link("a/library", outside, "r")
+        self.link("b/library", outside, "rw")
+        self.link("c/inner", f"{outside}/inner", "rw")
+        self.round_trip()
+        self.w.save(f"{self.copy}/a/library/inner/texture", b"bad")
+        for path in ("b/library/inner/texture", "c/inner/texture"):
+            self.assertEqual(self.w.read(f"{self.copy}/{path}"), b"good")
+
+    def test_a_read_only_link_to_a_folder_that_links_to_itself_ends(self):
+        outside = f"{self.top}-outside"
+        self.w.mkdir(outside)
+        self.w.link(f"{outside}/again", self.w.restrict(outside, "r"))
+        self.link("library", outside, "r")
+        self.assertIn(b"./library/again", self.cluster.run("export", self.top, status=1).stderr)
 
     def test_a_link_to_a_file_keeps_its_rights_whichever_comes_first(self):
         self.fill(model=os.urandom(MEGABYTE))
@@ -128,6 +147,21 @@ class ExportedLinks(ClusterTest):
         self.cluster.run("import", "-", self.copy, input=archive)
         again = self.w.lookup(f"{self.copy}/draft/sub/model").capability
         self.assertEqual((self.w.read(again), again.rights), (model, "rwdo"))
+
+    def test_files_with_holes_keep_long_paths_of_any_bytes(self):
+        source = os.fsencode(self.cluster.scratch / "long")
+        paths = [start + b"_" * 100 + end for end in (b"1", b"2", b"/folder" * 40 + b"/3")
+                 for start in (b"plain", "caf\u00e9".encode(), b"caf\xe9", b"\xed\xa0\x80")]
+        for path in paths:
+            os.makedirs(os.path.dirname(source + b"/" + path), exist_ok=True)
+            with open(source + b"/" + path, "wb") as file:
+                file.write(path)
+                file.truncate(2 * MEGABYTE)
+        self.cluster.run("put", "-r", source, self.top)
+        self.cluster.run("import", "-", self.copy, input=self.cluster.run("export", self.top).stdout)
+        for path in paths:
+            read = self.cluster.run("cat", os.fsencode(self.copy) + b"/" + path).stdout
+            self.assertTrue(read == path.ljust(2 * MEGABYTE, b"\0"), path)
 
     def test_holes_stay_holes(self):
         shapes = {"all": [], "ends": [0, 64 * MEGABYTE - 3],
