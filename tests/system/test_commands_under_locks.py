@@ -1,6 +1,7 @@
 """The `wick` command, in a script that holds a lock on a mount."""
 
 import fcntl
+import os
 import select
 import signal
 import subprocess
@@ -133,6 +134,19 @@ class Commands(MountTest):
 
     def test_nor_one_whose_mount_has_died(self):
         self.start(f"cd /; echo; read; printf late | $0 put - {self.name}/count")
+        self.mount.process.kill()
+        shell("flock lock sh -c 'printf second > count'", self.b)
+        self.assertEqual(self.finish()[1], "second")
+        self.assertIn("has lost a lock", self.said)
+
+    def test_nor_after_a_mount_has_started_in_another_pid_namespace(self):
+        self.start(f"cd /; echo; read; printf late | $0 put - {self.name}/count")
+        other = self.cluster.root / "other"
+        other.mkdir()
+        apart = ["unshare", *([] if os.getuid() == 0 else ["--map-current-user", "--keep-caps"]), "--pid",
+                 "--kill-child", "--mount-proc"]
+        subprocess.run([*apart, "sh", "-ec", "$0 mount $1; $0 unmount $1", WICK, other], env=self.cluster.env,
+                       check=True, timeout=120, stdout=subprocess.DEVNULL)
         self.mount.process.kill()
         shell("flock lock sh -c 'printf second > count'", self.b)
         self.assertEqual(self.finish()[1], "second")

@@ -23,6 +23,12 @@ constexpr size_t kMostAncestors = 64;
 
 std::string folder_path() { return fmt::format("/dev/shm/wick-locks-{}", geteuid()); }
 
+// Ends the name of each note, since a process's number means nothing in another PID namespace.
+std::string pid_namespace() {
+  std::error_code error;
+  return " " + fs::read_symlink("/proc/self/ns/pid", error).string();
+}
+
 // Every user can make files in /dev/shm, and whoever knows a claim's id can end the claim.
 bool is_own_folder(const std::string& path) {
   struct stat status = {};
@@ -81,8 +87,8 @@ OpenFiles files_of(pid_t process) {
 
 LockNote::LockNote(const HeldLock& lock) {
   const std::string folder = folder_path();
-  std::string path = fmt::format("{}/{} {} {} {} {} {}", folder, lock.cluster, lock.device, lock.inode,
-                                 lock.process, lock.claim, lock.owner);
+  std::string path = fmt::format("{}/{} {} {} {} {} {}{}", folder, lock.cluster, lock.device, lock.inode,
+                                 lock.process, lock.claim, lock.owner, pid_namespace());
   mkdir(folder.c_str(), S_IRWXU);
   if (is_own_folder(folder) && mknod(path.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) == 0)
     path_ = std::move(path);
@@ -98,8 +104,12 @@ bool LockNote::was_read() const {
 }
 
 void clear_old_lock_notes(const std::string& device) {
+  const std::string here = pid_namespace();
   for (const auto& [path, lock] : read_notes()) {
-    if (lock.device == device || (kill(lock.process, 0) != 0 && errno == ESRCH)) unlink(path.c_str());
+    const bool has_ended =
+        here != " " && path.native().ends_with(here) && kill(lock.process, 0) != 0 && errno == ESRCH;
+    // Linux gives a device's number out again only once nobody has a file open on it.
+    if (lock.device == device || has_ended) unlink(path.c_str());
   }
 }
 
