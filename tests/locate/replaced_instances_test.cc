@@ -90,6 +90,43 @@ class ReplacedInstances : public testing::TestWithParam<uint64_t> {
     EXPECT_GT(work_.refusals, 0);
   }
 
+  void stall_servers(Duration stall) {
+    for (const std::string& name : cluster_.names(Role::server)) cluster_.machine(name).pause();
+    sleep(stall);
+    for (const std::string& name : cluster_.names(Role::server)) cluster_.machine(name).resume();
+  }
+
+  // Starts a new service's successor, and runs `meanwhile` while an instance is finishing. Its renewals are
+  // made by hand, as 0.4.0 makes them. An instance before it says the same, and must not hide it.
+  void succeed_unfenceable(const std::function<void()>& meanwhile) {
+    b_.kill();
+    Client& client = cluster_.client();
+    proto::LocateStub locate(kernel());
+    const PortKey key = PortKey::from_secret(derive_secret(Secret{++key_}, "port"));
+    proto::Registration registration;
+    *registration.mutable_proof() =
+        must(prove_port(key, must(client.session.locator().map(client.deadline()))->locate_key()));
+    std::array<proto::Tenure, 2> tenures;
+    for (proto::Tenure& tenure : tenures) {
+      *tenure.mutable_proof() = registration.proof();
+      tenure.set_epoch(must(locate.enlist(client.login.run_pass, registration, {client.deadline()})).epoch());
+      tenure.set_finishing(true);
+    }
+    tenures[0].set_fenceable(true);
+    start("new", b_);
+    {
+      Threads finishing(cluster_.loop());
+      finishing.spawn([&] {
+        for (;; sleep(kPortRenewalPeriod)) {
+          for (const size_t index : {1, 0})
+            std::ignore = locate.renew(client.login.run_pass, tenures.at(index), {client.deadline()});
+        }
+      });
+      meanwhile();
+    }
+    await_successor();
+  }
+
   Kernel& kernel() { return cluster_.client().session.kernel(); }
   Instant now() { return cluster_.loop().now(); }
   void sleep(Duration time) { cluster_.loop().sleep_for(time); }
@@ -138,9 +175,7 @@ TEST_P(ReplacedInstances, SoIsOneThatOutlastsAStallOfTheServers) {
         start_work(1h);
         start("new", b_);
         sleep(until_stall);
-        for (const std::string& name : cluster_.names(Role::server)) cluster_.machine(name).pause();
-        sleep(stall);
-        for (const std::string& name : cluster_.names(Role::server)) cluster_.machine(name).resume();
+        stall_servers(stall);
         await_successor();
         expect_no_more_changes();
       }
@@ -158,36 +193,26 @@ TEST_P(ReplacedInstances, AShortHandlerEndsFirstAndKeepsAllItsChanges) {
   });
 }
 
-// Its renewals are made by hand, as 0.4.0 makes them. An instance before it says the same, and must not hide
-// it.
 TEST_P(ReplacedInstances, OneWhoseChangesCarryNoFenceIsAwaitedToItsEnd) {
   run([&] {
-    Client& client = cluster_.client();
-    proto::LocateStub locate(kernel());
-    const PortKey key = PortKey::from_secret(derive_secret(Secret{++key_}, "port"));
-    proto::Registration registration;
-    *registration.mutable_proof() =
-        must(prove_port(key, must(client.session.locator().map(client.deadline()))->locate_key()));
-    std::array<proto::Tenure, 2> tenures;
-    for (proto::Tenure& tenure : tenures) {
-      *tenure.mutable_proof() = registration.proof();
-      tenure.set_epoch(must(locate.enlist(client.login.run_pass, registration, {client.deadline()})).epoch());
-      tenure.set_finishing(true);
-    }
-    tenures[0].set_fenceable(true);
-    start("new", b_);
-    {
-      Threads finishing(cluster_.loop());
-      finishing.spawn([&] {
-        for (;; sleep(kPortRenewalPeriod)) {
-          for (const size_t index : {1, 0})
-            std::ignore = locate.renew(client.login.run_pass, tenures.at(index), {client.deadline()});
-        }
-      });
+    succeed_unfenceable([&] {
       sleep(1s);
       EXPECT_FALSE(ask(kWho, 20s));
+    });
+  });
+}
+
+TEST_P(ReplacedInstances, ItIsAwaitedThroughAStallOfTheServers) {
+  run([&] {
+    for (const Duration until_stall : {50ms, 200ms, 1000ms}) {
+      for (const Duration stall : {1400ms, 2000ms, 2900ms}) {
+        succeed_unfenceable([&] {
+          sleep(until_stall);
+          stall_servers(stall);
+          EXPECT_FALSE(ask(kWho, 6s)) << until_stall / 1ms << " ms, and then " << stall / 1ms;
+        });
+      }
     }
-    await_successor();
   });
 }
 
