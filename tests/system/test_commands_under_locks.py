@@ -69,8 +69,7 @@ class Commands(MountTest):
         self.start("$0 run -- bash -c 'echo; read; printf late > count'")
         self.take_the_lock_away()
         self.wake()
-        status, count = self.finish()
-        self.assertEqual((status != 0, count), (True, "second"))
+        self.assertEqual(self.finish(), (123, "second"))
         self.assertIn("lost a lock", self.said)
         late = [each for each in self.cluster.json("history", f"{self.name}/count") if each["unfinished"]]
         self.cluster.run("restore", f"{self.name}/count", late[0]["version"])
