@@ -33,7 +33,7 @@ An independent check of the first version found these.
 **The problem.** The tracing could not be made right: `/proc` does not say which open a descriptor is, so two daemons shared each other's locks. It also put a look in `/proc` before every change while any lock was held.
 
 The option that was first dismissed became possible once only a *private* file needs hiding. Any close publishes an edit anyway, so a stranger loses nothing if an unlock does. So a lock updates and publishes the whole machine, but for
-others' private files. Only the fence still picks processes, by the one fact that is cheap: descent from whoever opened or locked the descriptor.
+others' private files. Only the fence still picks processes, mainly by the one fact that is cheap: descent from whoever opened or locked the descriptor.
 
 | Median in ms, three alternating runs on a loaded machine, with the new rules for files | 0.4.0 | Now |
 | --- | --- | --- |
@@ -44,8 +44,16 @@ others' private files. Only the fence still picks processes, by the one fact tha
 
 Those 20 files lose their cached pages at each unlock, which is the only way to have Linux send a mapping's stores. That cost to their readers was not measured.
 
-**What is given up.** A daemon that locks, forks and lets its parent end is fenced no more, and its later changes replace the next holder's, which stay in the history. A parent's last close would have shown its children
-while they still were its own, but Linux sends none for a descriptor that only reads. Fencing every orphan would fail a whole desktop, whose programs are all adopted.
+**Daemons.** By descent alone, a daemon that locks, forks and lets its parent end was fenced no more, nor was the worker of `flock lock sh -c 'worker &'`. Both of 0.4.0's tests of that showed a silent lost update.
+
+| Option | Verdict |
+| --- | --- |
+| Note a parent's children at its last close | Not built. The mount opens a descriptor that only reads with `FOPEN_NOFLUSH`, so it hears of no such close. Without that flag, every reader's close would wait for the mount |
+| Fence every orphan | Not built. It would fail a whole desktop, whose programs are all adopted |
+| **After a loss, while all the file's handles are lost ones, whoever has it open is an heir** | Chosen. It costs nothing before a loss, and a stranger's own open suspends the search. Heirs that were found stay fenced |
+
+All processes are looked at once, at the loss, and after that whoever calls. The loss is handled where nothing may yield, so the mount waits for the search, for at most 0.5 s. A file's versions share an inode number,
+so the search compares FUSE's file handles. What is given up is a daemon whose file a stranger on its machine has had open since before the loss, and one that holds a folder's lock.
 
 | Wrong guess | What happened | Now |
 | --- | --- | --- |

@@ -189,6 +189,37 @@ class Heirs(MountTest):
         shell("mkdir neighbours", folder)  # The servers' answer tells the mount of the loss.
         return folder
 
+    def test_a_daemon_is_fenced(self):
+        self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan()\n"
+                       "f = open('table', 'r+b', 0); f.write(b'bad'); pause(); pause(outcome(f.close))\n"
+                       "orphan(); pause(outcome(lambda: os.unlink('table')))\n"
+                       "lock.close(); pause(outcome(lambda: os.mkdir('free')))")
+        self.assertEqual([self.go_on() for _ in range(3)], [EIO, EIO, "ok"])
+        self.assertEqual((self.b / "table").read_text(), "old")
+
+    def test_so_is_the_child_of_one_that_holds_a_lock_of_a_range(self):
+        self.lose_lock("lock = open('lock', 'r+')\n"
+                       "fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack('h30x', fcntl.F_WRLCK)); orphan()\n"
+                       "pause(); pause(subprocess.getstatusoutput('rm table')[0] != 0)", fcntl.lockf)
+        self.assertEqual((self.go_on(), (self.b / "table").read_text()), ("True", "old"))
+
+    def test_so_is_a_worker_that_a_script_has_left_in_the_background(self):
+        script = ("exec 8<&0 2>&-; (while kill -0 $$; do sleep 0.01; done; echo; read x <&8; "
+                  "printf bad > table || echo refused; echo) &")
+        self.lose_lock(f"os.execlp('flock', 'flock', 'lock', 'sh', '-c', {script!r})")
+        self.assertEqual((self.go_on(), (self.b / "table").read_text()), ("refused", "old"))
+
+    def test_a_daemon_stays_fenced_beside_a_stranger_with_any_version_of_the_lock_file(self):
+        folder = self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan()\n"
+                                "for _ in range(3): pause(outcome(lambda: os.stat('absent')))")
+        for version in "x", "longer":
+            if version != "x":
+                (self.b / "lock").write_text(version)
+                eventually(lambda: (folder / "lock").read_text() == version)
+            shell('exec 9< lock; printf "$1" > table', folder, version)
+            with open(folder / "lock"):
+                self.assertEqual((self.go_on(), (self.b / "table").read_text()), (EIO, version))
+
     def test_a_daemon_that_has_locked_an_inherited_file_is_fenced_with_its_children(self):
         self.lose_lock("lock = open('lock'); orphan(); flock(lock, LOCK_EX)\n"
                        "f = open('table', 'r+b', 0); f.write(b'bad'); pause(); pause(outcome(f.close))\n"
@@ -197,7 +228,7 @@ class Heirs(MountTest):
         self.assertEqual([self.go_on() for _ in range(3)], [EIO, EIO, "ok"])
         self.assertEqual((self.b / "table").read_text(), "old")
 
-    def test_so_is_the_child_of_one_that_holds_a_lock_of_a_range(self):
+    def test_so_is_the_child_of_one_that_has_locked_a_range_of_it(self):
         self.lose_lock("lock = open('lock', 'r+'); orphan()\n"
                        "fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack('h30x', fcntl.F_WRLCK))\n"
                        "pause(); pause(subprocess.getstatusoutput('rm table')[0] != 0)", fcntl.lockf)

@@ -3,6 +3,7 @@
 // Linux tells a mount of no `fork`, so nobody knows who has inherited a lock. Locking and unlocking therefore
 // act on all the machine's files but others' private ones. A loss fences the whole attempt in a job, and
 // otherwise the *takers* and their descendants: whoever has opened, locked or unlocked that descriptor.
+// Those who are found to have it open count too, as heirs.h says.
 #pragma once
 
 #include <list>
@@ -17,6 +18,7 @@
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
 #include "mount/locks/deadlocks.h"
+#include "mount/locks/heirs.h"
 
 namespace wick::mount {
 
@@ -53,7 +55,7 @@ class Locks {
   // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
   // due.
   bool refuses(pid_t thread);
-  // Whether its process, or an ancestor, has lost a lock. Never blocks.
+  // Whether its process, or an ancestor, has lost a lock. Never yields.
   bool is_fenced_thread(pid_t thread) const { return loss_of(thread) != nullptr; }
   // For a change that has been made, and may have waited past a loss. If the thread has been fenced, the
   // draft will only go into the history.
@@ -79,6 +81,7 @@ class Locks {
   // Its processes are fenced until its handles have been released.
   struct LostHolder : Holder {
     OpenDrafts mappable;
+    mutable Heirs heirs;
   };
   struct LockedFile {
     LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind);
@@ -121,6 +124,8 @@ class Locks {
   void keep_from_late_naming(const Inode& inode) const;
   void leave_notes(const LockedFile& file, FileLock::Owner owner, Holder& holder);
   void fence(LockedFile& file, const std::vector<FileLock::Owner>& owners);
+  bool has_only_lost_handles(const Inode& inode) const;
+  bool is_fenced_by(const LostHolder& lost, pid_t process) const;
   const LostHolder* loss_of(pid_t thread) const;
   void lift_fences(uint64_t handle);
   void check_all();

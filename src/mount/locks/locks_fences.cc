@@ -73,12 +73,14 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
     LostHolder& lost = lost_.emplace_back(holder.mapped());
     const Error cause = lock_lost(*lost.inode);
     if (tree_.processes.for_job()) tree_.client.claimant->refuse_changes(cause);
+    // Later an heir may be exiting, which hides its descriptors, or a stranger may have opened the file.
+    if (has_only_lost_handles(*lost.inode)) lost.heirs.look_at_all(tree_, *lost.inode);
     OpenDrafts drafts;
     for (const InodeRef& each : tree_.drafts.open_files()) {
       keep_from_late_naming(*each);
       // A release may outlast its opener, whose ancestors cannot be found out then.
       const auto is_covered = [&](pid_t opener) {
-        return lost.covers(tree_.processes, opener) ||
+        return is_fenced_by(lost, opener) ||
                (each->writing->closing && tree_.processes.parent_of(opener) == 0);
       };
       if (!tree_.processes.for_job() && each->serial != lost.inode->serial &&
@@ -110,9 +112,27 @@ void Locks::lift_fences(uint64_t handle) {
   }
 }
 
+// Nobody counts a folder's handles, and a job is fenced as a whole.
+bool Locks::has_only_lost_handles(const Inode& inode) const {
+  const auto is_lost = [&](uint64_t handle) {
+    return std::ranges::any_of(lost_, [&](const Holder& lost) { return lost.handles.contains(handle); });
+  };
+  return !tree_.processes.for_job() && !inode.directory && std::ranges::all_of(inode.readers, is_lost) &&
+         std::ranges::all_of(inode.write_handles, is_lost);
+}
+
+bool Locks::is_fenced_by(const LostHolder& lost, pid_t process) const {
+  const bool may_look = has_only_lost_handles(*lost.inode);
+  return tree_.processes.is_or_descends_from(process, [&](pid_t each) {
+    if (lost.takers.contains(each)) return true;
+    if (may_look) lost.heirs.look_at(tree_, *lost.inode, each);
+    return lost.heirs.includes(each);
+  });
+}
+
 const Locks::LostHolder* Locks::loss_of(pid_t thread) const {
-  const auto found = std::ranges::find_if(lost_, [&](const Holder& lost) {
-    return !lost.handles.empty() && lost.covers(tree_.processes, tree_.processes.process_of(thread));
+  const auto found = std::ranges::find_if(lost_, [&](const LostHolder& lost) {
+    return !lost.handles.empty() && is_fenced_by(lost, tree_.processes.process_of(thread));
   });
   return found == lost_.end() ? nullptr : &*found;
 }
