@@ -71,13 +71,14 @@ def has_recovered(ground: Ground) -> bool:
 
 def break_things(ground: Ground, faults: Iterator[Fault], hold: float, enough: Callable[[], bool]) -> None:
     while not enough() and (fault := next(faults, None)):
-        ground.harmed, ground.cut, name = set(), set(), fault.__name__
+        ground.harmed, ground.cut, ground.joined_groups, name = set(), set(), [], fault.__name__
         with ground.log.call("fault", fault=name, groups=ground.groups, servers=ground.servers[:]) as event:
             with fault(ground) as event["on"]:
                 time.sleep(hold * random.choice([0.05, 0.2, 0.4, 1]))
             event.update(undone=now(), harmed=sorted(ground.harmed), cut=sorted(ground.cut))
             ground.status()
-            event["groups"] = event["groups"] + ground.groups  # Servers may have come and gone.
+            # Servers may have come and gone.
+            event["groups"] = event["groups"] + ground.joined_groups + ground.groups
             wait_until(lambda: has_recovered(ground), f"recovery from {name} on {event['on']}")
 
 

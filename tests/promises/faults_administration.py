@@ -29,6 +29,7 @@ def join_server(ground: Ground) -> None:
     ground.fill_bays(name)
     ground.servers.append(name)
     wait_until(ground.whole, f"the joining of {name}")
+    ground.joined_groups += ground.groups
     ground.harmed.clear()
 
 

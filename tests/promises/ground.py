@@ -48,6 +48,7 @@ class Ground:
         self.harmed: set[str] = set()  # By the present fault: nodes, and words for what harms all of them.
         self.cut: set[str] = set()  # The nodes that it parts from all the others.
         self.groups: list[list[str]] = []
+        self.joined_groups: list[list[str]] = []  # As they were once the present fault had added a server.
         self.further_disks = further_disks
         self.bays: dict[str, list[Disk]] = {}
         self.next_release = Path(shutil.which("wick") or "wick").parent / "next" / "wick"

@@ -46,6 +46,15 @@ def rename_onto(log: Recorder, door: Door, name: str) -> None:
         door.unlink(source)
 
 
+def die_mapping(log: Recorder, door: Mount | Job, data: bytes) -> None:
+    """The file is published at its close, and the stores are then an edit of whatever version it has."""
+    name = f"{random.choice(FOLDERS)}/{uuid.uuid4().hex}"
+    with (log.call("die_mapping", name=name, value=digest(data)),
+          log.call("die_mapping", name=name, value=digest(MAPPED_START + data[8:]))):
+        door.die_mapping(name, data)
+    get(log, door, name)
+
+
 def names(log: Recorder, door: Door) -> Steps:
     while True:
         name, dice = random.choice(NAMES), random.random()
@@ -71,10 +80,7 @@ def names(log: Recorder, door: Door) -> Steps:
             with log.call("die_writing"):
                 door.die_writing(name)
         elif dice < 0.355 and isinstance(door, Mount | Job):
-            # The file is published at its close, and again with the stores.
-            with (log.call("die_mapping", name=name, value=digest(data := data[:16])),
-                  log.call("die_mapping", name=name, value=digest(MAPPED_START + data[8:]))):
-                door.die_mapping(name, data)
+            die_mapping(log, door, data[:16])
         yield 1
 
 

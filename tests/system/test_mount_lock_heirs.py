@@ -5,7 +5,7 @@ import signal
 import subprocess
 import unittest
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 
 # `pause` lets the test act, and `fork` goes on in a child.
@@ -208,6 +208,12 @@ class Heirs(MountTest):
                   "printf bad > table || echo refused; echo) &")
         self.lose_lock(f"os.execlp('flock', 'flock', 'lock', 'sh', '-c', {script!r})")
         self.assertEqual((self.go_on(), (self.b / "table").read_text()), ("refused", "old"))
+
+    @known_bug("a daemon that has inherited a lock is not fenced while its machine has the file open again")
+    def test_so_is_a_daemon_that_has_opened_the_file_twice(self):
+        self.lose_lock("flock(lock := open('lock'), LOCK_EX); again = open('lock'); orphan()\n"
+                       "pause(); pause(outcome(lambda: os.unlink('table')))")
+        self.assertEqual(self.go_on(), EIO)
 
     def test_a_daemon_stays_fenced_beside_a_stranger_with_any_version_of_the_lock_file(self):
         folder = self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan()\n"
