@@ -4,6 +4,7 @@
 #include "binding.h"
 #include "client/connect/text.h"
 #include "client/names/custody.h"
+#include "client/names/fence_check.h"
 #include "wick/service.h"
 
 namespace wick::python {
@@ -48,7 +49,14 @@ Capability recover(PyConnection& connection, const py::object& target) {
 
 void destroy(PyConnection& connection, const py::object& target) {
   connection.call([text = text_from(target)](Client& client) -> Result<void> {
-    return object::destroy(client.session.kernel(), WICK_TRY(capability_at(client, text)), client.deadline());
+    Kernel& kernel = client.session.kernel();
+    const Capability doomed = WICK_TRY(capability_at(client, text));
+    if (Result<void> checked = check_fences(client, client.login.root); !checked) {
+      // A fenced caller must still be able to clear away its jobs, processes and segments.
+      const Result<proto::Info> found = object::info(kernel, doomed, client.deadline());
+      if (!found || found->kind() == "file" || found->kind() == "directory") return checked;
+    }
+    return object::destroy(kernel, doomed, client.deadline());
   });
 }
 

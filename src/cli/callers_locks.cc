@@ -20,8 +20,9 @@ namespace wick::cli {
 namespace {
 
 // A script that has lost its lock must still be able to kill its jobs, and to unmount.
-constexpr std::string_view kFenced[] = {"run",   "submit", "retry", "spawn", "call", "put",     "import",
-                                        "mkdir", "mv",     "rm",    "ln",    "seal", "restore", "forget"};
+constexpr std::string_view kFenced[] = {"run", "submit", "retry",   "spawn",  "call",
+                                        "put", "import", "mkdir",   "mv",     "rm",
+                                        "ln",  "seal",   "restore", "forget", "cap revoke"};
 constexpr Duration kPatience = 2 * kClaimSilence;
 
 enum class Answer : uint8_t { kept, lost, none };

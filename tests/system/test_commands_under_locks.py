@@ -46,6 +46,11 @@ class Commands(MountTest):
         self.start("echo; read; printf a | $0 put - count && $0 run -- sh -c 'printf b >> count'")
         self.assertEqual(self.finish(), (0, "ab"))
 
+    def test_a_holder_may_forget_and_revoke(self):
+        self.start("echo; read; printf a | $0 put - count && $0 forget count && $0 cap revoke count")
+        self.assertEqual(self.finish(), (0, "a"))
+        self.assertEqual(wick.connect(dir=self.cluster.dir).history(f"{self.name}/count"), [])
+
     def test_one_that_has_lost_its_lock_may_not(self):
         for command, status in ("put - count", 1), ("rm count", 1), ("run -- rm count", 125):
             with self.subTest(command):
@@ -137,6 +142,19 @@ class Commands(MountTest):
         shell("flock lock sh -c 'printf second > count'", self.b)
         self.assertEqual(self.finish()[1], "second")
         self.assertIn("has lost a lock", self.said)
+
+    def test_nor_does_it_forget_or_revoke(self):
+        for command in "forget", "cap revoke":
+            with self.subTest(command):
+                count = f"{self.name}/count"
+                self.start(f"cd /; echo; read; $0 {command} {count}")
+                self.mount.process.kill()
+                shell("flock lock sh -c 'printf second > count'", self.b)
+                before = self.cluster.json("history", count), self.cluster.text("cap", "show", count)
+                self.assertEqual(self.finish(), (1, "second"))
+                self.assertIn("has lost a lock", self.said)
+                after = self.cluster.json("history", count), self.cluster.text("cap", "show", count)
+                self.assertEqual(after, before)
 
     def test_nor_after_a_mount_has_started_in_another_pid_namespace(self):
         self.start(f"cd /; echo; read; printf late | $0 put - {self.name}/count")

@@ -6,10 +6,12 @@ import signal
 import subprocess
 import sys
 import threading
+import tomllib
 from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 from unittest import mock
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 import wick
 
@@ -144,6 +146,59 @@ class Handlers(ClusterTest):
 
     def test_a_newer_instance_on_the_same_connection_takes_over(self) -> None:
         self.check_move(self.connect())
+
+    def outcomes_after_a_move(self, *calls) -> set[str]:
+        """Of fenced handlers that make these calls."""
+        outcomes = set()
+
+        def late() -> None:
+            for call in calls:
+                try:
+                    call()
+                    outcomes.add("done")
+                except wick.Error as error:
+                    outcomes.add(error.code)
+        old = self.occupy_all_handlers(None, late)
+        self.serve(lambda *call: b"new")
+        self.assertEqual(self.w.call(self.capability, 0), b"new")
+        self.go.set()
+        self.assertEqual(old.exception().code, "version_conflict")
+        return outcomes
+
+    def test_a_fenced_handler_forgets_revokes_and_destroys_nothing(self) -> None:
+        w = self.w
+        w.save("/kept", b"first")
+        w.save("/kept", b"second")
+        file = self.cluster.text("cap", "show", "/kept")
+        outcomes = self.outcomes_after_a_move(lambda: w.forget("/kept"), lambda: w.revoke(file),
+                                              lambda: w.destroy("/kept"))
+        self.assertEqual(outcomes, {"fenced"})
+        self.assertEqual((w.read(file), len(w.history("/kept"))), (b"second", 1))
+
+    def test_one_that_is_not_fenced_does(self) -> None:
+        def handle(object, rights, op, payload):
+            self.w.forget("/erased")
+            self.w.destroy(self.w.revoke(file))
+            return b"done"
+        self.w.save("/erased", b"first")
+        self.w.save("/erased", b"second")
+        file = self.cluster.text("cap", "show", "/erased")
+        self.serve(handle)
+        self.assertEqual(self.first_call(), b"done")
+        self.assertEqual(self.w.history("/erased"), [])
+        self.assertRaises(wick.Error, self.w.read, file)
+
+    @known_bug("a request to destroy carries no fence, and this login cannot ask first")
+    def test_nor_does_a_fenced_one_whose_root_is_read_only(self) -> None:
+        login = Path(self.cluster.text("user", "add", "reader"))
+        root = tomllib.loads(login.read_text())["root"]
+        login.write_text(login.read_text().replace(root, str(self.w.restrict(root, "r"))))
+        with mock.patch.dict(os.environ, WICK_LOGIN=str(login)):
+            reader = self.connect()
+        self.w.save("/exposed", b"new")
+        file = self.cluster.text("cap", "show", "/exposed")
+        outcomes = self.outcomes_after_a_move(lambda: reader.destroy(file))
+        self.assertEqual(outcomes, {"fenced"})
 
     def test_a_paused_handler_changes_nothing_after_its_successor(self) -> None:
         def save(*call):

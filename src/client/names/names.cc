@@ -2,6 +2,7 @@
 #include "wick/names.h"
 
 #include "client/locate/locator.h"
+#include "client/names/fence_check.h"
 #include "client/names/name_calls.h"
 #include "client/names/tree_walk.h"
 #include "protocol/claim_limits.h"
@@ -228,7 +229,10 @@ Result<Entry> Names::hard_link(const Target& from, uint64_t serial, const Target
 
 Result<Capability> Names::revoke(const Target& target) {
   Kernel& kernel = client_.session.kernel();
-  if (target.names.empty()) return object::revoke(kernel, target.start, client_.deadline());
+  if (target.names.empty()) {
+    WICK_TRY(check_fences(client_, client_.login.root));
+    return object::revoke(kernel, target.start, client_.deadline());
+  }
   const Target near{WICK_TRY(name_calls::resolve_parent(client_, target)), {target.names.back()}};
   const Entry entry = WICK_TRY(lookup(near));
   if (entry.kind == EntryKind::symlink) return fail(Code::invalid, "a symlink has no capability to revoke");
@@ -236,6 +240,7 @@ Result<Capability> Names::revoke(const Target& target) {
     // The name can be given only what the caller gets, and so would lose any right that the folder hides.
     if (near.start.rights != kAllRights)
       return fail(Code::denied, "revoking this by its name needs every right on its directory");
+    WICK_TRY(check_fences(client_, near.start));
     const Capability fresh = WICK_TRY(object::revoke(kernel, entry.capability, client_.deadline()));
     if (const auto linked = link(near, fresh, {.if_version = entry.version}); !linked) {
       return fail(Code::outcome_unknown, "it was revoked, but its name may not have been updated (" +

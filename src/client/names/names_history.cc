@@ -1,6 +1,7 @@
 // Earlier versions of names, and bringing them back.
 #include <algorithm>
 
+#include "client/names/fence_check.h"
 #include "client/names/name_calls.h"
 #include "client/names/past_versions.h"
 #include "client/names/tree_walk.h"
@@ -45,6 +46,8 @@ Result<void> forget_in(const Client& client, TreeProgress& progress, const Capab
   proto::HistoryRequest request;
   request.set_name(name);
   proto::ForgetRequest rest = WICK_TRY(stub.mark_history(directory, request, {client.deadline()}));
+  // A caller that is not fenced after the mark has had no successor whose versions could be below it.
+  if (!rest.done()) WICK_TRY(check_fences(client, directory));
   while (!rest.done()) rest = WICK_TRY(progress.note(stub.forget(directory, rest, {client.deadline()})));
   return {};
 }
