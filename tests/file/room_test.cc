@@ -195,9 +195,11 @@ TEST(Room, ALostDisksCopiesAreFetchedWhileAnotherRebuildsItsIndex) {
     rack.disk(0).set_delay(900ms);
     all.cluster.start("s0");
     ASSERT_TRUE(rack.becomes(1, proto::DiskState::WORKING));
-    const int64_t before = all.count("file_bytes_restored_total");
     const int64_t audits = all.cluster.machine("s0").loop().counter("file_audits_total");
     rack.disk(1).set_broken(true);
+    // Until the disk is given up, the scrub mends what it cannot read there, and those bytes count too.
+    ASSERT_TRUE(rack.becomes(1, proto::DiskState::FAILED));
+    const int64_t before = all.count("file_bytes_restored_total");
     EXPECT_TRUE(becomes(all.cluster, [&] { return all.count("file_bytes_restored_total") > before; }));
     all.cluster.loop().sleep_for(3s);
     expect_two_good_copies(all.cluster, all.saved);
