@@ -190,7 +190,8 @@ class Exporter {
       lent_.push_back({file, path});
       return {};
     }
-    if (WICK_TRY(write_file(file, path)) && (file.sealed || file.capability.allows(top_rights_)))
+    if (WICK_TRY(write_file(file, path)) && (file.sealed || file.capability.allows(top_rights_)) &&
+        places_.has_written(directory.object))
       places_.wrote_file(file, directory.object);
     return {};
   }

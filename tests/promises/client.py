@@ -71,7 +71,7 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "command": lambda: load_names.names(log, Command(node)),
         "pool": lambda: load_names.names(log, Job(node)),
         "spawn": lambda: load_names.names(log, Spawn(node)),
-        "mount": lambda: load_names.names(log, Mount(node, folder / log.who)),
+        "mount": lambda: load_names.names(log, Mount(node, folder / log.who), Python(node)),
         "bursts": lambda: load_names.bursts(log, Python(node)),
         "batches": lambda: load_names.batches(log, Python(node)),
         "readers": lambda: load_names.readers(log, Mount(node, folder / log.who)),

@@ -19,7 +19,8 @@ def settled(events: list[Event]) -> Iterator[Event]:
     sources = {event["value"]: event for event in events if event["op"] == "remove_source"}
     drafts = {(event["who"], event["value"]) for event in events if event["op"] == "die_mapping"}
     for event in events:
-        if drafts and event["op"] == "get" and (event["who"], event.get("value")) in drafts:
+        is_own = event["op"] == "get" and not event.get("version")  # A mount shows no version.
+        if is_own and (event["who"], event.get("value")) in drafts:
             continue  # A mount shows its own drafts, and this one had no close to wait for.
         if event["op"] == "rename" and event["outcome"] == "unknown":
             source = sources[event["value"]]

@@ -46,16 +46,19 @@ def rename_onto(log: Recorder, door: Door, name: str) -> None:
         door.unlink(source)
 
 
-def die_mapping(log: Recorder, door: Mount | Job, data: bytes) -> None:
+def die_mapping(log: Recorder, door: Mount | Job, reader: Door, data: bytes) -> None:
     """The file is published at its close, and the stores are then an edit of whatever version it has."""
     name = f"{random.choice(FOLDERS)}/{uuid.uuid4().hex}"
+    with log.call("put", name=name, value=digest(old := fresh())) as event:
+        event["version"] = reader.put(name, old)
     with (log.call("die_mapping", name=name, value=digest(data)),
           log.call("die_mapping", name=name, value=digest(MAPPED_START + data[8:]))):
         door.die_mapping(name, data)
-    get(log, door, name)
+    for each in (door, reader):
+        get(log, each, name)
 
 
-def names(log: Recorder, door: Door) -> Steps:
+def names(log: Recorder, door: Door, reader: Door | None = None) -> Steps:
     while True:
         name, dice = random.choice(NAMES), random.random()
         # Reading first warms the caches, which is when a stale answer is possible.
@@ -80,7 +83,7 @@ def names(log: Recorder, door: Door) -> Steps:
             with log.call("die_writing"):
                 door.die_writing(name)
         elif dice < 0.355 and isinstance(door, Mount | Job):
-            die_mapping(log, door, data[:16])
+            die_mapping(log, door, reader or door, data[:16])
         yield 1
 
 

@@ -95,7 +95,9 @@ class Records(Story):
         for name in self.names:
             with contextlib.suppress(FileNotFoundError), open(self.watched / name) as file:
                 self.inodes[name] = os.fstat(file.fileno()).st_ino
-                found += [(record, name) for record in file.read().replace("\0", " ").split()]
+                # An edit leaves a gap if another machine has shortened its file.
+                text = file.read() if self.ways == ["log"] else file.read().replace("\0", " ")
+                found += [(record, name) for record in text.split()]
         # A rewrite whose file another machine has renamed is saved whole under the old name.
         once = [(record, self.writer_of[record].only_appends() or name) for record, name in found]
         self.require(len(set(once)) == len(once), f"a record is there twice in {found}")

@@ -104,6 +104,22 @@ class ExportedLinks(ClusterTest):
         for path in ("b/library/inner/texture", "c/inner/texture"):
             self.assertEqual(self.w.read(f"{self.copy}/{path}"), b"good")
 
+    def test_nor_is_a_sealed_file_in_it(self):
+        outside = f"{self.top}-outside"
+        for folder in ("draft", "library"):
+            self.w.mkdir(f"{outside}/{folder}", parents=True)
+        self.w.save(f"{outside}/draft/model", b"sealed")
+        self.w.seal(f"{outside}/draft", f"{outside}/v1")
+        self.w.rename(f"{outside}/v1", f"{outside}/library/v1")
+        self.w.link(f"{outside}/library/model", self.w.lookup(f"{outside}/library/v1/model").capability)
+        links = {"a/library": "r", "b/library": "r", "c/library": "rw"}
+        for name, rights in links.items():
+            self.link(name, f"{outside}/library", rights)
+        self.round_trip()
+        for name in links:
+            for path in ("model", "v1/model"):
+                self.assertEqual(self.w.read(f"{self.copy}/{name}/{path}"), b"sealed")
+
     def test_a_read_only_link_to_a_folder_that_links_to_itself_ends(self):
         outside = f"{self.top}-outside"
         self.w.mkdir(outside)

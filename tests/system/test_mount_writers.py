@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 from cluster import CORES, SANITIZED, eventually, pids_of
@@ -196,21 +197,29 @@ mapped("third")""")
         self.cluster.run("restore", f"{self.name}/frame")
         self.assertEqual((self.b / "frame").read_text(), "whole\n")
 
-    def test_a_close_while_storage_stays_down_fails_the_job_and_keeps_the_old_version(self) -> None:
+    def close_while_storage_is_down(self, *flags: str, seconds: float = 0) -> str:
         (self.a / "frame").write_text("old")
         (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
                                             touch started; sleep 600 3>&- & wait""")
         command = f"bash careless {os.urandom(8).hex()}"
-        # An isolated job's close is saved behind it, and that outlasts the outage.
-        self.cluster.configure(jobs_may_use_network=True)
-        job = self.cluster.text("submit", "--cwd", self.name, "--network", "--", *command.split())
+        job = self.cluster.text("submit", "--cwd", self.name, *flags, "--", *command.split())
         eventually((self.b / "started").exists)
         eventually(lambda: len(pids_of(command)) == 1)
         self.cluster.run("fault", "kill", "s0", "s1", "s2")
         os.kill(pids_of(command)[0], signal.SIGUSR1)
         eventually(lambda: not pids_of(command), 90)
+        time.sleep(seconds)
         for server in ("s0", "s1", "s2"):
             self.cluster.run("node", "start", server)
+        return job
+
+    def test_an_isolated_jobs_close_is_saved_after_an_outage_that_outlasts_its_timeout(self) -> None:
+        self.cluster.run("wait", self.close_while_storage_is_down(seconds=32))
+        self.assertEqual((self.b / "frame").read_text(), "whole\n")
+
+    def test_a_close_while_storage_stays_down_fails_the_job_and_keeps_the_old_version(self) -> None:
+        self.cluster.configure(jobs_may_use_network=True)
+        job = self.close_while_storage_is_down("--network")
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
         self.assertEqual((self.b / "frame").read_text(), "old")
         eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/frame"))
