@@ -20,7 +20,7 @@ def settled(events: list[Event]) -> Iterator[Event]:
     drafts = {(event["who"], event["value"]) for event in events if event["op"] == "die_mapping"}
     for event in events:
         is_own = event["op"] == "get" and not event.get("version")  # A mount shows no version.
-        if is_own and (event["who"], event.get("value")) in drafts:
+        if drafts and is_own and (event["who"], event.get("value")) in drafts:
             continue  # A mount shows its own drafts, and this one had no close to wait for.
         if event["op"] == "rename" and event["outcome"] == "unknown":
             source = sources[event["value"]]
