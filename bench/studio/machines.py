@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """The studio on separate machines, which all get the same commands but for their index. Run it as root.
 
-The first machines are the servers. The last has the workstations and launches the jobs, so give it 8 cores.
-The others hold the processors. Loss and delay are the network's own.
+The first machines are the servers. The next are desks, which have the workstations and launch the jobs, so
+give them 8 cores. The others hold the processors. Loss and delay are the network's own.
 """
 
 import argparse
@@ -17,7 +17,9 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rivals import WICK, run, wait_until  # noqa: E402
 
-PACKAGES = ("g++", "make", "clang", "lld", "netpbm", "tachyon-bin-nox", "sqlite3", "python3", "fuse3")
+PACKAGES = ("g++", "make", "clang", "lld", "netpbm", "tachyon-bin-nox", "sqlite3", "python3", "fuse3", "sox",
+            "librsvg2-bin", "pngquant", "webp", "assimp-utils", "libimage-exiftool-perl", "glslang-tools",
+            "graphviz")
 TICKET_PORT, FIRST_PORT = 7446, 7447
 JOBS, CALLS, PROCESSORS = 2000, 60_000, 700
 
@@ -42,9 +44,11 @@ def nodes_of(index: int, options: argparse.Namespace) -> list[tuple[str, str]]:
     """The role and name of each node on that machine."""
     if index < options.servers:
         return [("server", f"s{index}")]
-    if index == options.count - 1:
-        return [("workstation", f"w{number}") for number in range(options.workstations)]
-    numbers = range(index - options.servers, options.processors, options.count - options.servers - 1)
+    others = options.servers + options.desks
+    if index < others:
+        numbers = range(index - options.servers, options.workstations, options.desks)
+        return [("workstation", f"w{number}") for number in numbers]
+    numbers = range(index - others, options.processors, options.count - others)
     return [("processor", f"p{number}") for number in numbers]
 
 
@@ -52,7 +56,7 @@ def hand_out_tickets(options: argparse.Namespace, folder: Path) -> None:
     """Each machine is answered once, in clear. That suits only a network on which everyone is trusted."""
     waiting = set(range(1, options.count))
     with socket.create_server((options.address, TICKET_PORT), backlog=options.count) as listener:
-        listener.settimeout(300)
+        listener.settimeout(3600)
         while waiting:
             connection = listener.accept()[0]
             with connection, connection.makefile("rw") as stream:
@@ -101,7 +105,8 @@ def start(options: argparse.Namespace, _: list[str]) -> None:
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(join, range(1, len(nodes))))
     settings = folder / "wick.toml"
-    settings.write_text(f"slots = {options.slots}\n{settings.read_text()}")
+    cache = f'file_cache = "{options.cache}"\n' if options.cache and nodes[0][0] == "processor" else ""
+    settings.write_text(f"slots = {options.slots}\n{cache}{settings.read_text()}")
     run(WICK, "node", "start", "--timeout=3m", *(name for _, name in nodes))
     print(f"{len(nodes)} nodes have started")
 
@@ -111,15 +116,24 @@ def measure(options: argparse.Namespace, more: list[str]) -> None:
     if options.index < options.servers:
         return
     scale = options.processors / PROCESSORS
-    launches = options.index == options.count - 1
+    launches = options.index < options.servers + options.desks
     calls = options.times * CALLS * scale / (options.count - options.servers)
-    jobs = (options.jobs_per_minute or options.times * JOBS * scale) if launches else 0
+    jobs = (options.jobs_per_minute or options.times * JOBS * scale) / options.desks if launches else 0
     printed = subprocess.run([str(WICK), "bench", "studio", *more, f"--jobs-per-minute={jobs:.0f}",
                               f"--calls-per-second={calls:.0f}", f"--seed={options.index}"],
                              stdout=subprocess.PIPE, text=True)
     lines = printed.stdout.splitlines()
     print(*(line for line in lines if launches or "--json" in more or line.startswith("Call")), sep="\n")
     sys.exit(printed.returncode)
+
+
+def add_layout(command: argparse.ArgumentParser) -> None:
+    command.add_argument("--index", type=int, required=True, help="of this machine, from 0")
+    command.add_argument("--count", type=int, required=True, help="of all the machines")
+    command.add_argument("--servers", type=int, default=3)
+    command.add_argument("--desks", type=int, default=1, help="machines that hold the workstations")
+    command.add_argument("--workstations", type=int, default=30)
+    command.add_argument("--processors", type=int, default=PROCESSORS, help="the rates are in proportion")
 
 
 def main() -> None:
@@ -130,14 +144,11 @@ def main() -> None:
     for command, function in ((packing, pack), (starting, start), (measuring, measure)):
         command.set_defaults(function=function)
     packing.add_argument("packages", type=Path, help="the folder to fill")
-    for command in (starting, measuring):
-        command.add_argument("--index", type=int, required=True, help="of this machine, from 0")
-        command.add_argument("--count", type=int, required=True, help="of all the machines")
-        command.add_argument("--servers", type=int, default=3)
-        command.add_argument("--processors", type=int, default=PROCESSORS, help="the rates are in proportion")
+    add_layout(starting)
+    add_layout(measuring)
     starting.add_argument("--founder", required=True, help="the first machine's host name")
     starting.add_argument("--address", required=True, help="this machine's host name")
-    starting.add_argument("--workstations", type=int, default=30)
+    starting.add_argument("--cache", help="each processor's file_cache")
     starting.add_argument("--slots", type=int, default=1)
     starting.add_argument("--packages", type=Path, help="first install what is missing from this folder")
     measuring.add_argument("--times", type=float, default=1, help="multiplies the rates")
@@ -145,8 +156,8 @@ def main() -> None:
     options, more = parser.parse_known_args()
     if more and options.function is not measure:
         parser.error(f"unrecognized arguments: {' '.join(more)}")
-    if options.function is not pack and options.count < options.servers + 2:
-        parser.error("--count must leave a machine for the processors and one for the workstations")
+    if options.function is not pack and options.count <= options.servers + options.desks:
+        parser.error("--count must leave a machine for the processors")
     options.function(options, more)
 
 
