@@ -4,5 +4,6 @@
 
 **Cause,** from the proof and the code. A file that is made with `O_EXCL` now shows, empty, once another machine has been refused its name. The trial counted such a create as one change.
 
-**Fix.** Its mounts create a name by a rename with `RENAME_NOREPLACE`, which is one change. So `wick verify` no longer tries `O_EXCL` on a mount. The outside check's `sharing` rule still does, under faults.
-Teaching the trial's judge about the empty version would bring that back.
+**Fix.** The search lets a mount's exclusive create take two steps: an absent name becomes empty, and only that create may fill it. An empty file is a breach anywhere else, and once the create has returned.
+
+**A first fix** had the mounts create by `RENAME_NOREPLACE`, which is one change. That left `O_EXCL` untried, so it was undone.

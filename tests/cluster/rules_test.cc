@@ -120,6 +120,41 @@ TEST_F(Rules, AMountMayShowTheNewestAcknowledgedChangeWhileItsOwnIsInFlight) {
   expect_kept();
 }
 
+TEST_F(Rules, OnlyAMountsExclusiveCreateMayShowEmptyAndOnlyBeforeItsValue) {
+  Event& create = put(1, 0);
+  create.condition = 0;
+  create.ended = 1000;
+  look(kEmptyFile, 1);
+  expect_last_breaks(kNames, "no order");
+  create.client = "w2.mount1";
+  look(0, 0);
+  look(kEmptyFile, 1);
+  look(0, 0);
+  expect_last_breaks(kNames, "no order");
+  look(1, 2);
+  look(kEmptyFile, 0);
+  expect_last_breaks(kNames, "no order");
+}
+
+TEST_F(Rules, AnExclusiveCreateThatHasReturnedIsNotEmpty) {
+  Event& create = put(1, 0);
+  create.condition = 0;
+  create.client = "w2.mount1";
+  look(kEmptyFile, 1);
+  expect_last_breaks(kNames, "no order");
+}
+
+TEST_F(Rules, AnEmptyExclusiveFileKeepsItsRivalsOut) {
+  Event& create = put(1, 0, kUnknown);
+  create.condition = 0;
+  create.client = "w2.mount1";
+  look(kEmptyFile, 1);
+  Event& rival = put(3, 0);
+  rival.condition = 0;
+  rival.client = "w3.mount1";
+  expect_last_breaks(kNames, "no order");
+}
+
 TEST_F(Rules, AnUnknownOutcomeMayTakeEffectLateButOnlyOnce) {
   put(1, 0, kUnknown);
   put(2, 1);

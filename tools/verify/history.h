@@ -40,6 +40,9 @@ enum class Kind : uint8_t {
 // How the note begins of a call that failed because another client took its name or replaced its file.
 inline constexpr char kOvertaken[] = "another client came first";
 
+// What a reading has seen in an empty file. No put has this value.
+inline constexpr uint64_t kEmptyFile = UINT64_MAX - 1;
+
 struct Event {
   static constexpr int64_t kUnended = INT64_MAX;
 

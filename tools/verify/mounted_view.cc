@@ -5,7 +5,6 @@
 #include <fcntl.h>
 
 #include <array>
-#include <cstdio>
 #include <cstring>
 
 #include "platform/linux/descriptor.h"
@@ -79,14 +78,12 @@ class MountedView final : public NameView {
   Result<uint64_t> create(const Place& place, uint64_t value) override {
     return offloaded(loop_, [&]() -> Result<uint64_t> {
       const std::string text = std::to_string(value);
-      // A file that is made with `O_EXCL` may show empty first, which is two changes and not one.
-      const Path temporary = mount_ / place.directory.name / ("new" + text);
-      if (!write_value(temporary, true, text)) return failure(Code::unavailable);
-      const int status =
-          ::renameat2(AT_FDCWD, temporary.c_str(), AT_FDCWD, path(place).c_str(), RENAME_NOREPLACE);
-      if (status == 0 || errno != EEXIST) return outcome_of_change(status);
-      ::unlink(temporary.c_str());
-      return fail(Code::unavailable, kOvertaken);
+      const Descriptor file(::open(path(place).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+      if (!file && errno == EEXIST) return fail(Code::unavailable, kOvertaken);
+      if (!file) return failure(Code::unavailable);
+      if (::write(file.get(), text.data(), text.size()) == std::ssize(text) && ::fsync(file.get()) == 0)
+        return 0;
+      return failure(Code::outcome_unknown);
     });
   }
 

@@ -24,6 +24,12 @@ bool is_reading(const Event& event) { return event.kind == Kind::lookup || event
 bool is_about_names(const Event& event) { return event.kind <= Kind::list; }
 bool may_change(const Event& event) { return !is_reading(event) && !event.refused(); }
 
+// A mount has no conditions but `O_EXCL`, whose file may show empty before it has its value.
+bool may_show_empty(const Event& event) {
+  return event.kind == Kind::put && event.condition == 0 && may_change(event) &&
+         event.client.contains(".mount");
+}
+
 // A refusal for one of these reasons tells what the names stood for.
 bool is_informative(const Event& event) {
   return event.error == Code::not_found || event.error == Code::exists ||
@@ -49,6 +55,7 @@ struct Cell {
   uint64_t value = 0;    // 0 if the name is absent.
   uint64_t version = 0;  // 0 until someone has been told it.
   uint64_t highest = 0;  // Of the versions that the name has had.
+  uint64_t filler = 0;   // While the value is `kEmptyFile`, the event that may fill it.
 
   bool learn(uint64_t told) {
     if (told == 0 || told == version) return true;
@@ -58,7 +65,7 @@ struct Cell {
   }
   bool replace(uint64_t new_value, uint64_t told) {
     value = new_value;
-    version = 0;
+    version = filler = 0;
     return learn(told);
   }
   // Clients use only versions that they have been told, so a version that nobody has been told meets no
@@ -114,7 +121,7 @@ class Search {
     const bool missing = event.kind != Kind::put && subject.value == 0;
     if (event.error == Code::not_found) return missing || (event.condition > 0 && target.value == 0);
     if (event.refused()) return !target.meets(event.condition);
-    if (missing || !target.meets(event.condition)) return false;
+    if (missing || !(target.meets(event.condition) || target.filler == event.id)) return false;
     const uint64_t value = event.kind == Kind::put ? event.value : subject.value;
     subject.replace(0, 0);
     return event.kind == Kind::remove || target.replace(value, event.version);
@@ -140,6 +147,14 @@ class Search {
     return state;
   }
 
+  void add_with_empty_file(const Event& create, State state, std::vector<State>& states) const {
+    Cell& created = cell(state.cells, create.subject);
+    if (created.value != 0) return;
+    created.replace(kEmptyFile, 0);
+    created.filler = create.id;
+    states.push_back(std::move(state));
+  }
+
   bool finish(const Event& ending) {
     std::set<State> met;
     std::vector<State> pending(states_.begin(), states_.end());
@@ -156,6 +171,7 @@ class Search {
       if (gave_up_) return false;
       for (const auto& [id, event] : open_) {
         if (is_reading(*event) && must_wait(*event, state)) continue;
+        if (may_show_empty(*event) && !state.happened.contains(id)) add_with_empty_file(*event, state, pending);
         State next = state;
         if (next.happened.insert(id).second && apply(*event, next.cells)) pending.push_back(std::move(next));
       }

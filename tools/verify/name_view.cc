@@ -18,7 +18,7 @@ Place member_of(const Place& place, size_t index) {
 }  // namespace
 
 uint64_t parse_value(std::string_view text) {
-  uint64_t value = UINT64_MAX;
+  uint64_t value = text.empty() ? kEmptyFile : UINT64_MAX;
   std::from_chars(text.data(), text.data() + text.size(), value);
   return value;
 }
