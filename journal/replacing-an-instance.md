@@ -23,7 +23,10 @@ whose successor was the older instance's parent, saw ten changes of eleven pass.
 **No wait at all** but the lease would have let `FinishingInstances` go. It stays, because instances of 0.4.0 carry no fence, and because a handler that is about to finish should not fail.
 Its reports are now kept for each epoch, so a lost attempt's cannot hide a live instance's.
 
-**Cost.** A takeover after a crash or a pause makes one commit in each name group, and waits while any has no leader. A clean one costs nothing more. A `wick` command that a handler starts after 3 s is neither awaited nor refused.
+**Cost.** A takeover after a crash or a pause makes one commit in each name group, and waits while any has no leader. A clean one costs nothing more.
+
+**Commands** that a handler starts are clients of their own too, and at first were neither awaited nor refused. An environment variable would reach them, but setting one is unsafe among threads, and it would outlast `serve`.
+So an instance leaves a note in `/dev/shm`, as a mount does for a lock, and a descendant's changes carry the fence of its nearest ancestor for each port. The note has the process's time of birth, since a killed one leaves it behind.
 
 **A lost attempt's calls.** A generated stub has only a kernel, and its body is the user's message, so a field in each request would have missed services in C++. The epoch goes in the request's envelope instead, which covers the queue too.
 

@@ -10,7 +10,9 @@
 #include "cli/output.h"
 #include "client/connect/connect.h"
 #include "client/connect/faults.h"
+#include "client/connect/instance_notes.h"
 #include "client/connect/lock_notes.h"
+#include "client/names/instance_fences.h"
 #include "client/files/file_cache.h"
 #include "client/names/after_change.h"
 #include "platform/linux/loop_set.h"
@@ -132,7 +134,10 @@ Result<void> Command::with_client(const std::function<Result<void>(Client&)>& bo
   return on_loop([&]() -> Result<void> {
     const auto session = WICK_TRY(open_session(loop(), settings, options));
     Client client{*session, settings.login, timeout()};
-    if (carries_locks_) client.login.locks = [claims = callers_locks(settings.login)] { return claims; };
+    if (carries_locks_) {
+      client.login.locks = [claims = callers_locks(settings.login)] { return claims; };
+      session->instances().inherit([instances = ancestors_instances(settings.login)] { return instances; });
+    }
     if (timing_ == Timing::whole) client.finish_by = client.deadline();
     if (timing_ == Timing::if_given && timeout_) client.finish_by = client.deadline() + kTimeForResult;
     Result<void> outcome = body(client);

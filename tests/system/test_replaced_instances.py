@@ -7,7 +7,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import BUILD, ClusterTest, eventually, known_bug
+from cluster import BUILD, ClusterTest, eventually
 from mounts import Mount
 from test_gateway import PYTHON, WithPython
 
@@ -125,9 +125,21 @@ class OnAWorkstation(ClusterTest):
     def test_nor_does_one_that_was_paused(self):
         self.change_late(pauses=True)
 
-    @known_bug("a command is a client of its own, and knows nothing of the instance that started it")
     def test_nor_by_a_command(self):
         self.change_late(BUILD / "wick", "put", "-", "/test_nor_by_a_command/state")
+
+    def test_nor_by_a_program_with_its_own_connection(self):
+        save = f"import wick; wick.connect().save('/{self._testMethodName}/state', b'old')"
+        self.change_late(sys.executable, "-Bc", save, pauses=True)
+
+    def test_a_command_of_one_that_has_not_been_replaced_goes_through(self):
+        w = self.enterContext(wick.connect(self.cluster.dir, timeout=60))
+        service = wick.Service(w, self.cluster.scratch / "sound.key")
+        threads = self.enterContext(ThreadPoolExecutor())
+        self.addCleanup(service.stop)
+        threads.submit(service.serve, lambda *call: self.cluster.run("put", "-", "/sound", input=b"own").stdout)
+        w.call(service.capability(), 1)
+        self.assertEqual(w.read("/sound"), b"own")
 
 
 class UnderALock(WithPython):

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "client/connect/connect.h"
+#include "client/connect/instance_notes.h"
 #include "client/connect/lock_notes.h"
 #include "client/names/instance_fences.h"
 
@@ -118,7 +119,10 @@ Result<std::unique_ptr<Connection>> Connection::open(std::shared_ptr<const Clien
   std::unique_ptr<Connection> connection(new Connection());
   connection->loop_ = std::move(loop);
   Result<std::unique_ptr<Session>> session;
-  connection->loop_->run([&] { session = open_session(connection->loop_->loop(), *settings); });
+  connection->loop_->run([&] {
+    session = open_session(connection->loop_->loop(), *settings);
+    if (session) (*session)->instances().inherit([login = settings->login] { return ancestors_instances(login); });
+  });
   connection->session_ = WICK_TRY(std::move(session));
   connection->client_.emplace(Client{*connection->session_, settings->login, timeout});
   connection->client_->login.locks = [login = settings->login] { return callers_locks(login); };

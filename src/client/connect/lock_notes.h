@@ -1,8 +1,7 @@
 // How a workstation's mount tells its locks' holders, and their descendants, which claims their changes rest
 // on. Commands and libraries are clients of their own, so the mount's fence does not stop them.
 //
-// Each *note* is an empty file in /dev/shm/wick-locks-UID, whose name says it all. So it can be read when the
-// mount has stopped or died, which is just when a lock is lost. A reader gives the note a byte.
+// A note can be read when the mount has stopped or died, which is just when a lock is lost.
 #pragma once
 
 #include <sys/types.h>
@@ -10,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/connect/notes.h"
 #include "wick/login.h"
 
 namespace wick {
@@ -23,18 +23,9 @@ struct HeldLock {
   uint64_t owner = 0;  // Tells one process's locks on one file apart.
 };
 
-// It is withdrawn when this ends.
-class LockNote {
+class LockNote : public Note {
  public:
   explicit LockNote(const HeldLock& lock);
-  LockNote(const LockNote&) = delete;
-  ~LockNote();
-
-  bool was_made() const { return !path_.empty(); }
-  bool was_read() const;
-
- private:
-  std::string path_;
 };
 
 // For a mount that starts. Removes what dead mounts have left for this device, or for processes that have

@@ -48,6 +48,9 @@ void InstanceFences::put_in(proto::ChangeOrigin& origin) const {
   if (const auto errand = errands_.empty() ? errands_.end() : errands_.find(&Thread::current());
       errand != errands_.end())
     errand->second(all);
+  if (find_inherited_) {
+    for (const Fence& fence : find_inherited_()) all.epochs_.try_emplace({fence.processor, fence.slot}, fence.epoch);
+  }
   for (const auto& [place, epoch] : all.epochs_)
     *origin.add_instances() = to_wire({place.first, place.second, epoch});
 }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "protocol/directory.pb.h"
 #include "wick/session.h"
@@ -42,6 +43,8 @@ class InstanceFences {
   void add_other_ports(const InstanceFences& others) {
     epochs_.insert(others.epochs_.begin(), others.epochs_.end());
   }
+  // `find` is called for each change. For a port that has no instance here, the first that it gives counts.
+  void inherit(std::function<std::vector<Fence>()> find) { find_inherited_ = std::move(find); }
   void remove(const Fence& fence);
   size_t size() const { return epochs_.size(); }
   void put_in(proto::ChangeOrigin& origin) const;
@@ -49,6 +52,7 @@ class InstanceFences {
  private:
   std::map<std::pair<uint64_t, uint32_t>, uint64_t> epochs_;  // By processor and slot.
   std::map<const Thread*, std::function<void(InstanceFences&)>> errands_;
+  std::function<std::vector<Fence>()> find_inherited_;
 };
 
 }  // namespace wick

@@ -53,6 +53,7 @@ Result<void> PortTenure::take() {
   InstanceFences::of(client_).add(fence());
   for_handlers_->add(fence());
   tell_mounts(client_, InstanceNews::Kind::took_port, fence());
+  if (has_own_process(client_)) note_ = note_instance(client_.login, fence());
   for (uint64_t first = 0;;) {
     const proto::GenerationPage found = WICK_TRY(page(first, 0));
     for (int index = 0; index < found.objects_size(); ++index) {
@@ -131,6 +132,7 @@ void PortTenure::release() {
 // A job's mount may send what a handler wrote long afterwards, so a job keeps a fence that may have been
 // raised.
 void PortTenure::take_fence_off() {
+  note_.reset();
   for_handlers_->remove(fence());
   if (is_released_ || !has_served_ || !client_.login.gate) InstanceFences::of(client_).remove(fence());
 }

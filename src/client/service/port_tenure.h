@@ -9,6 +9,7 @@
 #include <atomic>
 #include <unordered_map>
 
+#include "client/connect/instance_notes.h"
 #include "client/names/instance_fences.h"
 #include "platform/clock_stops.h"
 #include "protocol/locate.wick.h"
@@ -67,6 +68,7 @@ class PortTenure final : public Generations {
   Port port_;
   proto::Tenure tenure_;
   std::shared_ptr<InstanceFences> for_handlers_ = std::make_shared<InstanceFences>();
+  std::unique_ptr<Note> note_;
   Instant predecessor_ends_ = kNever;
   std::optional<Instant> handlers_end_;  // None if they cannot be fenced.
   bool is_released_ = false;

@@ -36,10 +36,13 @@ std::shared_ptr<Descriptor> start_telling(const std::filesystem::path& folder, c
 
 }  // namespace
 
+bool has_own_process(const Client& client) {
+  return dynamic_cast<LinuxLoop*>(&client.session.loop()) != nullptr && !client.login.gate;
+}
+
 void tell_mounts(const Client& client, InstanceNews::Kind kind, const Fence& instance) {
+  if (!has_own_process(client)) return;
   auto* loop = dynamic_cast<LinuxLoop*>(&client.session.loop());
-  // A gateway shares its job's fences with the mount.
-  if (loop == nullptr || client.login.gate) return;
   const std::string source = mount_source(client.login.root);
   std::vector<std::shared_ptr<Descriptor>> told;
   for (const MountRecord& mount : read_mount_table()) {

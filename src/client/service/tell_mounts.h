@@ -6,6 +6,9 @@
 
 namespace wick {
 
+// False in the simulator, and for a job's gateway, which shares its job's fences with the mount.
+bool has_own_process(const Client& client);
+
 // Tells this process's mounts of the login's root, or its job's. Blocks, but not for long.
 void tell_mounts(const Client& client, InstanceNews::Kind kind, const Fence& instance);
 
