@@ -12,9 +12,9 @@
 #include "client/connect/faults.h"
 #include "client/connect/instance_notes.h"
 #include "client/connect/lock_notes.h"
-#include "client/names/instance_fences.h"
 #include "client/files/file_cache.h"
 #include "client/names/after_change.h"
+#include "client/names/instance_fences.h"
 #include "platform/linux/loop_set.h"
 
 namespace wick::cli {

@@ -137,9 +137,9 @@ class OnAWorkstation(ClusterTest):
         service = wick.Service(w, self.cluster.scratch / "sound.key")
         threads = self.enterContext(ThreadPoolExecutor())
         self.addCleanup(service.stop)
-        threads.submit(service.serve, lambda *call: self.cluster.run("put", "-", "/sound", input=b"own").stdout)
+        threads.submit(service.serve, lambda *_: self.cluster.run("put", "-", "/sound", input=b"1").stdout)
         w.call(service.capability(), 1)
-        self.assertEqual(w.read("/sound"), b"own")
+        self.assertEqual(w.read("/sound"), b"1")
 
 
 class UnderALock(WithPython):

@@ -171,7 +171,8 @@ class Search {
       if (gave_up_) return false;
       for (const auto& [id, event] : open_) {
         if (is_reading(*event) && must_wait(*event, state)) continue;
-        if (may_show_empty(*event) && !state.happened.contains(id)) add_with_empty_file(*event, state, pending);
+        if (may_show_empty(*event) && !state.happened.contains(id))
+          add_with_empty_file(*event, state, pending);
         State next = state;
         if (next.happened.insert(id).second && apply(*event, next.cells)) pending.push_back(std::move(next));
       }

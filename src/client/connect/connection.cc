@@ -121,7 +121,8 @@ Result<std::unique_ptr<Connection>> Connection::open(std::shared_ptr<const Clien
   Result<std::unique_ptr<Session>> session;
   connection->loop_->run([&] {
     session = open_session(connection->loop_->loop(), *settings);
-    if (session) (*session)->instances().inherit([login = settings->login] { return ancestors_instances(login); });
+    if (session)
+      (*session)->instances().inherit([login = settings->login] { return ancestors_instances(login); });
   });
   connection->session_ = WICK_TRY(std::move(session));
   connection->client_.emplace(Client{*connection->session_, settings->login, timeout});

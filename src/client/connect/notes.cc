@@ -16,7 +16,9 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMostAncestors = 64;
 
-std::string folder_for(std::string_view topic) { return fmt::format("/dev/shm/wick-{}-{}", topic, geteuid()); }
+std::string folder_for(std::string_view topic) {
+  return fmt::format("/dev/shm/wick-{}-{}", topic, geteuid());
+}
 
 // Ends the name of each note, since a process's number means nothing in another PID namespace.
 std::string pid_namespace() {

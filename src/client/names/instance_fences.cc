@@ -49,7 +49,8 @@ void InstanceFences::put_in(proto::ChangeOrigin& origin) const {
       errand != errands_.end())
     errand->second(all);
   if (find_inherited_) {
-    for (const Fence& fence : find_inherited_()) all.epochs_.try_emplace({fence.processor, fence.slot}, fence.epoch);
+    for (const Fence& fence : find_inherited_())
+      all.epochs_.try_emplace({fence.processor, fence.slot}, fence.epoch);
   }
   for (const auto& [place, epoch] : all.epochs_)
     *origin.add_instances() = to_wire({place.first, place.second, epoch});
