@@ -24,7 +24,7 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
   note_close(inode, thread);
   if (writing->fate == Fate::dropped) {
     const auto turn = take_turn(loop_, inode);
-    if (writing->fate == Fate::dropped)
+    if (inode.writing == writing && writing->fate == Fate::dropped)
       return fail(failures_.spoil(inode, DraftState::unfinished, {Code::io, "its writer was killed"}));
   }
   if (writing->is_private() || (is_opener && privacy_.puts_log_in_place(inode, thread))) return {};
@@ -58,6 +58,8 @@ Result<void> Drafts::save_at_close(Inode& inode, bool outlasts_outage) {
   }
   wait_for_releases();
   const auto turn = WICK_TRY(take_turn_to_save(inode));
+  // A killed process is answered early, so the release may have come first, and the draft be gone.
+  if (inode.writing != writing) return writing->spoiled() ? fail(writing->failure()) : Result<void>();
   // Another process may have emptied it meanwhile.
   if (writing->is_private() && !writing->spoiled()) return {};
   WICK_TRY(check_servers_after_wait(inode, began));

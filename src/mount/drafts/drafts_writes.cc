@@ -75,6 +75,8 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
       std::ignore = publish_so_far(other);
   }
   const auto turn = take_turn(loop_, inode);
+  // A killed writer is answered early, so its release may have come first.
+  if (!inode.writing) return fail(Code::io, "the file is closed");
   // A store cannot be refused, so it goes into the history, and the next close fails.
   if (write.kind == WriteKind::mapped && inode.entry.links > 1)
     failures_.spoil(inode, DraftState::unfinished, has_several_names());
