@@ -1,7 +1,7 @@
 // What Linux caches of this mount: inodes, and files' attributes and pages.
 //
-// It may keep no name, absence or directory's attributes for any time. A timeout starts only when the asking
-// thread runs again, which can be after any lease has ended, and a reply cannot be called back.
+// It may keep no name, absence or directory's attributes that can change. A timeout starts only when the
+// asking thread runs again, which can be after any lease has ended, and a reply cannot be called back.
 #pragma once
 
 #include <memory>

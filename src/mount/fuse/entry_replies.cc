@@ -18,6 +18,7 @@ EntryReplies::EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel
       most_inodes_(std::max(session.options().file_cache_bytes / kCacheBytesForEachInode, kFewestInodes)) {}
 
 uint64_t EntryReplies::attributes_timeout(const Inode& inode) const {
+  if (inode.directory && inode.directory->has_final_time) return kUnchangingFor / 1s;
   const bool may_change_unseen = inode.directory || inode.follows_log || inode.has_grown ||
                                  is_counted(inode.entry) || outputs_.may_cover(inode.entry.name);
   return may_change_unseen ? 0 : kUnchangingFor / 1s;
@@ -30,8 +31,9 @@ fuse_entry_out EntryReplies::describe(const InodeRef& inode) {
   return {.nodeid = inode->id, .attr_valid = attributes_timeout(*inode), .attr = inodes_.attributes(*inode)};
 }
 
-bool EntryReplies::answer(Request& request, const InodeRef& inode) {
-  const fuse_entry_out out = describe(inode);
+bool EntryReplies::answer(Request& request, const InodeRef& inode, bool is_final) {
+  fuse_entry_out out = describe(inode);
+  if (is_final) out.entry_valid = kUnchangingFor / 1s;
   const bool taken = request.answer_with(out);
   if (!taken) inodes_.forget(out.nodeid, 1);
   return taken;

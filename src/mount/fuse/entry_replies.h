@@ -17,8 +17,8 @@ class EntryReplies {
   // The inode is null for an absent name. The reply must follow without blocking. If Linux does not take it,
   // `forget` the inode.
   fuse_entry_out describe(const InodeRef& inode);
-  // Does all of that, and says whether Linux took it.
-  bool answer(Request& request, const InodeRef& inode);
+  // Does all of that, and says whether Linux took it. Linux keeps a final answer: see sealed.h.
+  bool answer(Request& request, const InodeRef& inode, bool is_final = false);
   // How many seconds Linux may keep the inode's attributes.
   uint64_t attributes_timeout(const Inode& inode) const;
 
