@@ -34,10 +34,11 @@ bool is_unmounted(int descriptor) {
 
 // libfuse 3.14 leaves parallel lookups out of its reply to INIT.
 // Without those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
+// Nor does it know the flag that set_ids.h needs.
 ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
   if (const auto flags2 = std::exchange(answering_init, std::nullopt); flags2 && count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_PARALLEL_DIROPS;
+    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
     reply.flags2 |= *flags2;
   }
   const ssize_t written = writev(descriptor, parts, count);

@@ -19,6 +19,7 @@
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
 #include "mount/fuse/revoked_folders.h"
+#include "mount/fuse/set_ids.h"
 #include "mount/outputs/output_guard.h"
 #include "protocol/saving.h"
 
@@ -240,6 +241,8 @@ bool refuses_size(fuse_req_t raw, uint64_t size) {
 void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
   if (dispatcher(raw).tree.kernel_turns.takes_change(raw, id, *values, which)) return;
   if ((which & FUSE_SET_ATTR_SIZE) != 0 && refuses_size(raw, values->st_size)) return;
+  const bool is_root = fuse_req_ctx(raw)->uid == 0 && !dispatcher(raw).tree.processes.for_job();
+  drop_set_ids(*inode_at(raw, id), is_root, *values, which);
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
@@ -490,6 +493,12 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return start(raw, lock_folder, inode_at(raw, id), flock_call(file->fh, file->fh, call & kFlockBits));
     fuse_reply_err(raw, ENOTTY);
   };
+  // After ENOSYS, a workstation's Linux says that each file merely has no ACL, so `ls -l` walks every path
+  // twice. Linux's own question about capabilities comes once for each file only if the answer is ENODATA.
+  on.getxattr = [](fuse_req_t raw, Id, const char* name, size_t) {
+    const int answer = std::string_view(name) == "security.capability" ? ENODATA : EOPNOTSUPP;
+    fuse_reply_err(raw, dispatcher(raw).tree.processes.for_job() ? ENOSYS : answer);
+  };
   on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };
 }
 
@@ -537,7 +546,7 @@ void add_file_operations(fuse_lowlevel_ops& on) {
 
 }  // namespace
 
-// What is left out gets ENOSYS, after which Linux stops asking: extended attributes, above all.
+// What is left out gets ENOSYS, after which Linux stops asking.
 const fuse_lowlevel_ops& Dispatcher::operations() {
   static const fuse_lowlevel_ops table = [] {
     fuse_lowlevel_ops on = {.init = on_init};

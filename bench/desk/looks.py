@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Times warm programs that only look and read on a workstation's mount, beside a local disk. Run it as root.
+
+A program sleeps once for each request to the mount, and a busy host hardly alters that count.
+"""
+
+import argparse
+import os
+import resource
+import statistics
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import time
+from pathlib import Path
+
+from run import GIT, WICK, run, shell, two_desks
+
+MODULES = ("argparse, asyncio, concurrent.futures.process, decimal, email.mime.multipart, http.server, json, "
+           "logging.handlers, multiprocessing.pool, pydoc, sqlite3, unittest.mock, xml.dom.minidom, zipfile")
+IMPORT = f"{sys.executable} -BS -c 'import {MODULES}; print(json.__file__.split(\"/\")[-4:])'"
+CASES = {
+    "ls -l": "ls -lR --time-style=+ source/lib | grep -c py",
+    "git status": f"{GIT} --no-optional-locks -C source status --porcelain",
+    "imports": f"PYTHONPATH=$PWD/source/lib {IMPORT}",
+    "sealed imports": f"PYTHONPATH=$PWD/sealed/lib {IMPORT}",
+}
+
+
+def timed(script: str, folder: Path) -> tuple[float, int, bytes]:
+    """Milliseconds, sleeps and output."""
+    before, began = resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw, time.perf_counter()
+    said = subprocess.run(["bash", "-ec", script], cwd=folder, check=True, stdout=subprocess.PIPE,
+                          env={**os.environ, "PWD": str(folder)}).stdout
+    took = 1000 * (time.perf_counter() - began)
+    return took, resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw - before, said
+
+
+def fill(local: Path, mounted: Path) -> None:
+    """Both get Python's own library, as a repository and as a tree that is sealed on the mount."""
+    (local / "source/lib").mkdir(parents=True)
+    shell("tar -C $1 -c --exclude=site-packages --exclude=test --exclude='*.opt-?.pyc' --exclude='config-*' . "
+          "| tar -C source/lib -x; cp -a source sealed", local, Path(sysconfig.get_path("stdlib")))
+    run(WICK, "mkdir", "-p", "/show/artist")
+    run(WICK, "put", "-r", local / "source", "/show/artist/source")
+    run(WICK, "seal", "/show/artist/source", "/show/artist/sealed")
+    shell(f"{GIT} init -q; {GIT} add -f .; {GIT} commit -qm all; {GIT} gc -q", local / "source")
+    run(WICK, "put", "-r", local / "source/.git", "/show/artist/source/.git")
+    shell(f"{GIT} status > /dev/null", mounted / "source")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=7)
+    parser.set_defaults(servers=3, loss=2, delay="500us")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="wick-looks-") as name, two_desks(Path(name), options) as desks:
+        local, mounted = Path(name) / "show/artist", desks[0] / "show/artist"
+        fill(local, mounted)
+        for case, script in CASES.items():
+            rounds = [[timed(script, folder) for folder in (local, mounted)] for _ in range(options.rounds + 1)]
+            if len({said for pair in rounds for _, _, said in pair}) != 1:
+                sys.exit(f"{case}: the mount's answer differs from the local one")
+            here, there = (statistics.median(pair[side][0] for pair in rounds[1:]) for side in (0, 1))
+            sleeps = statistics.median(pair[1][1] - pair[0][1] for pair in rounds[1:])
+            print(f"{case:16}local {here:6.1f} ms   Wick {there:6.1f} ms, {there / here:5.2f} times, "
+                  f"{sleeps:.0f} more sleeps")
+
+
+if __name__ == "__main__":
+    main()
