@@ -15,7 +15,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from run import GIT, WICK, run, shell, two_desks
+from run import GIT, shell, two_desks
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from rivals import WICK, run  # noqa: E402
 
 MODULES = ("argparse, asyncio, concurrent.futures.process, decimal, email.mime.multipart, http.server, json, "
            "logging.handlers, multiprocessing.pool, pydoc, sqlite3, unittest.mock, xml.dom.minidom, zipfile")
@@ -40,8 +43,8 @@ def timed(script: str, folder: Path) -> tuple[float, int, bytes]:
 def fill(local: Path, mounted: Path) -> None:
     """Both get Python's own library, as a repository and as a tree that is sealed on the mount."""
     (local / "source/lib").mkdir(parents=True)
-    shell("tar -C $1 -c --exclude=site-packages --exclude=test --exclude='*.opt-?.pyc' --exclude='config-*' . "
-          "| tar -C source/lib -x; cp -a source sealed", local, Path(sysconfig.get_path("stdlib")))
+    shell("tar -C $1 -c --exclude=site-packages --exclude=test --exclude='*.opt-?.pyc' "
+          "--exclude='config-*' . | tar -C source/lib -x; cp -a source sealed", local, Path(sysconfig.get_path("stdlib")))
     run(WICK, "mkdir", "-p", "/show/artist")
     run(WICK, "put", "-r", local / "source", "/show/artist/source")
     run(WICK, "seal", "/show/artist/source", "/show/artist/sealed")
@@ -59,7 +62,7 @@ def main() -> None:
         local, mounted = Path(name) / "show/artist", desks[0] / "show/artist"
         fill(local, mounted)
         for case, script in CASES.items():
-            rounds = [[timed(script, folder) for folder in (local, mounted)] for _ in range(options.rounds + 1)]
+            rounds = [[timed(script, each) for each in (local, mounted)] for _ in range(options.rounds + 1)]
             if len({said for pair in rounds for _, _, said in pair}) != 1:
                 sys.exit(f"{case}: the mount's answer differs from the local one")
             here, there = (statistics.median(pair[side][0] for pair in rounds[1:]) for side in (0, 1))

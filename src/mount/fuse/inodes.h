@@ -51,7 +51,7 @@ struct Directory {
     int64_t servers_then = 0;
   };
   std::optional<OwnTime> own_time;
-  bool has_final_time = false;  // It lies in a sealed tree, and its time has been fetched.
+  bool has_final_time = false;       // It lies in a sealed tree, and its time has been fetched.
   std::weak_ptr<Inode> last_parent;  // Once it has lost its name.
   std::weak_ptr<Inode> symlink;      // What it shows as, if it is a link. See links.h.
   uint32_t requests = 0;  // The requests in progress, for which Linux may hold the directory's lock.
