@@ -51,8 +51,15 @@ enum class ObjectKind : uint8_t {
 constexpr uint64_t object_number(GroupId group, ObjectKind kind, uint64_t sequence) {
   return uint64_t{group} << 48 | uint64_t{static_cast<uint8_t>(kind)} << 40 | sequence;
 }
-constexpr GroupId group_of(uint64_t object) { return static_cast<GroupId>(object >> 48); }
-constexpr ObjectKind kind_of(uint64_t object) { return static_cast<ObjectKind>(object >> 40 & 0xff); }
+// A directory as a snapshot shows it has this bit, and the snapshot's number in the bits that its group and
+// kind leave free. See protocol/frozen.h.
+constexpr bool is_frozen(uint64_t object) { return (object >> 47 & 1) != 0 && object >> 63 == 0; }
+constexpr GroupId group_of(uint64_t object) {
+  return static_cast<GroupId>(is_frozen(object) ? object >> 48 & 63 : object >> 48);
+}
+constexpr ObjectKind kind_of(uint64_t object) {
+  return is_frozen(object) ? ObjectKind::directory : static_cast<ObjectKind>(object >> 40 & 0xff);
+}
 constexpr uint64_t sequence_of(uint64_t object) { return object & ((uint64_t{1} << 40) - 1); }
 
 // A link set counts a file's hard links. Its number is its group, followed by seven random bytes.

@@ -46,6 +46,8 @@ enum class Gate : ProtocolVersion {
   listed_failures = 6,
   // Directory format 5: entries and history say who made each change, and a removed user's name is kept.
   authors = 6,
+  // The name groups take cuts, and keep what those show.
+  snapshots = 6,
   // A service holds its units on a short lease, which any leader can renew.
   renewed_units = 6,
 };

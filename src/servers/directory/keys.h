@@ -34,9 +34,10 @@ inline constexpr std::string_view kLastRevokedLocks = "R";
 // A letter and a directory.
 inline constexpr size_t kPrefixSize = 6;
 
+// A frozen directory has no keys, so whatever does not know of snapshots finds nothing of the live one.
 inline std::string within(std::string_view table, uint64_t directory, std::string_view rest = {}) {
   char number[8];
-  put_big_endian(number, directory);
+  put_big_endian(number, is_frozen(directory) ? 0 : directory);
   std::string key;
   key.reserve(kPrefixSize + rest.size());
   return std::move(key.append(table).append(number + 3, 5).append(rest));

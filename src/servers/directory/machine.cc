@@ -129,6 +129,7 @@ Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryC
       break;
     case DirectoryCommand::kChangeLock:
       return change_lock(names_.claims(), transaction, command.change_lock());
+    case DirectoryCommand::kCut:
     case DirectoryCommand::COMMAND_NOT_SET:
       panic("a directory command is empty");
   }

@@ -52,7 +52,7 @@ class BatchPlanner {
   // The machine checks that the claim has this number to spare.
   Result<void> create(const BatchRequest::Made& made) {
     if (group_of(made.object()) != names_.id() || wick::kind_of(made.object()) != ObjectKind::directory ||
-        !made_.emplace(made.object(), Made{plan_.steps.size()}).second) {
+        is_frozen(made.object()) || !made_.emplace(made.object(), Made{plan_.steps.size()}).second) {
       return fail(Code::invalid, "that is no number for a new directory");
     }
     const uint64_t generation = WICK_TRY(spare_generation(made.spare_of()));
