@@ -44,7 +44,8 @@ def fill(local: Path, mounted: Path) -> None:
     """Both get Python's own library, as a repository and as a tree that is sealed on the mount."""
     (local / "source/lib").mkdir(parents=True)
     shell("tar -C $1 -c --exclude=site-packages --exclude=test --exclude='*.opt-?.pyc' "
-          "--exclude='config-*' . | tar -C source/lib -x; cp -a source sealed", local, Path(sysconfig.get_path("stdlib")))
+          "--exclude='config-*' . | tar -C source/lib -x; cp -a source sealed",
+          local, Path(sysconfig.get_path("stdlib")))
     run(WICK, "mkdir", "-p", "/show/artist")
     run(WICK, "put", "-r", local / "source", "/show/artist/source")
     run(WICK, "seal", "/show/artist/source", "/show/artist/sealed")
