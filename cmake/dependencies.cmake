@@ -24,8 +24,19 @@ function(wick_link_either target shared)
                                          "$<$<NOT:${static}>:-l${shared}>")
 endfunction()
 
+# RocksDB's constructors take a third of a short command's time. In this copy of its archive they have a section of
+# their own, and rocks_store.cc runs them before the first store is opened. See journal/command-start.md.
+find_library(WICK_ROCKSDB_ARCHIVE librocksdb.a REQUIRED)
+set(late_rocksdb ${CMAKE_BINARY_DIR}/librocksdb_late.a)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${WICK_ROCKSDB_ARCHIVE})
+execute_process(COMMAND ${CMAKE_OBJCOPY} --rename-section .init_array=rocksdb_constructors,alloc,load,data,contents
+                        ${WICK_ROCKSDB_ARCHIVE} ${late_rocksdb}.new COMMAND_ERROR_IS_FATAL ANY)
+file(COPY_FILE ${late_rocksdb}.new ${late_rocksdb} ONLY_IF_DIFFERENT)
+file(REMOVE ${late_rocksdb}.new)
+set_property(TARGET PkgConfig::rocksdb PROPERTY INTERFACE_LINK_OPTIONS -L${CMAKE_BINARY_DIR})
+
 wick_link_either(PkgConfig::sodium sodium sodium)
-wick_link_either(PkgConfig::rocksdb rocksdb rocksdb snappy gflags lz4 zstd bz2 z)
+wick_link_either(PkgConfig::rocksdb rocksdb rocksdb_late snappy gflags lz4 zstd bz2 z)
 wick_link_either(PkgConfig::xxhash xxhash xxhash)
 wick_link_either(PkgConfig::fuse fuse3 fuse3)
 wick_link_either(PkgConfig::seccomp seccomp seccomp)

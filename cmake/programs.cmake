@@ -12,6 +12,8 @@ function(wick_link_program program layer)
   if(NOT WICK_SANITIZE AND NOT WICK_RACES)
     set_property(TARGET ${program} PROPERTY WICK_STATIC ON)
     target_link_options(${program} PRIVATE -static-libstdc++ -static-libgcc -no-pie -Wl,--as-needed)
+    # Each file's constructors would otherwise lie among its other code, and cost a page fault.
+    target_link_options(${program} PRIVATE -Wl,-z,keep-text-section-prefix)
     # The C library's allocator takes over a third of a busy server's loop.
     target_link_libraries(${program} -l:libjemalloc.a)
   endif()

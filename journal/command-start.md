@@ -21,3 +21,29 @@ most 1.3 ms is left to win, and one file is simpler to install and to upgrade.
 
 Only the chosen command declares its options, so their number costs nothing. CLI11 splits a value such as
 `[a,b]` in two and swallows `++`, which would have changed jobs' arguments; those words are hidden from it.
+
+## Page faults
+
+Later `wick run -- true` took 7.9 ms of processor time in the command itself, on a virtual machine where `/bin/true` takes 1.1. No entry of its profile was large.
+Its page faults showed why: over 200 of 500 came before `main`. Each row is the mean of 60 to 240 runs on a very busy machine, in turns with the others.
+
+| Each with those above it | `wick version`, core-ms | `wick run -- true`, core-ms | Its faults |
+| --- | --- | --- | --- |
+| Before | 3.7 | 7.3 | 636 |
+| The linker puts all constructors together | 3.25 | 6.9 | 493 |
+| RocksDB's run when the first store is opened | 2.4 | 5.7 | 388 |
+
+Every file that includes protobuf has a constructor, for `<iostream>`, and each lay on a page of its own. RocksDB's build tables of options. A second program would be
+rid of them too, but needs another `exec` for every node, and two files that must match. Renaming their section is not enough: mold finds constructors by the section's type, and then ran *only* RocksDB's.
+
+A build's commands now also share one query of the map each second, which saves each a handshake, and the servers about 0.7 core-ms. The queue's handshake
+leaves before the command looks up its user and its program, which hides about 0.4 ms of that round trip. The command's total went from 8.1 to 6.0 core-ms.
+
+## A resident agent was not built
+
+| Design | Would save | Verdict |
+| --- | --- | --- |
+| The mount passes the command's calls on | The rest of the handshake's round trip, and about 0.6 core-ms | If it dies, only it has the submission's id, so the outcome is unknown. Ids would have to belong to the caller |
+| A stub hands its descriptors to the mount, before any constructor | That, and about 4 core-ms | The mount would have to stand in the caller's place for its mounts, limits, terminal, locks and signals, follow paths through itself, and hand a running job back when it ends |
+
+Even the second would miss 8 core-ms on all nodes: the three servers take about 6 for two synced commits and their wakings, and the processor 2 besides its sandbox.

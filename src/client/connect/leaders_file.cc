@@ -15,6 +15,9 @@ namespace wick {
 namespace {
 
 constexpr size_t kChecksumSize = sizeof(uint64_t);
+// The map costs a handshake at both ends. So the commands of a build share one, unless they last this long.
+constexpr Duration kSharedFor = 1s;
+constexpr Duration kShortCommand = 100ms;
 
 // Its ports are shown the login, so nobody else may be able to write it.
 std::optional<Path> path_for(const Folder& folder) {
@@ -31,27 +34,39 @@ std::string with_checksum(std::string_view bytes) {
   return big_endian<uint64_t>(XXH3_64bits(bytes.data(), bytes.size())).append(bytes);
 }
 
+bool is_recent(const Path& path) {
+  std::error_code absent;
+  const auto age = std::chrono::file_clock::now() - std::filesystem::last_write_time(path, absent);
+  return !absent && std::chrono::abs(age) < kSharedFor;
+}
+
 }  // namespace
 
 void use_last_leaders(const Client& client, const Folder& folder) {
   const std::optional<Path> path = path_for(folder);
   if (!path) return;
-  std::string stored = read_file(AT_FDCWD, path->c_str());
+  const std::string stored = read_file(AT_FDCWD, path->c_str());
   const std::string wire = stored.substr(std::min(stored.size(), kChecksumSize));
-  Locator& locator = client.session.locator();
+  Session& session = client.session;
+  Duration delay{};
   // The root shows that the file is of this cluster, with its present secret.
   if (proto::ClusterMap earlier; stored == with_checksum(wire) && earlier.ParseFromString(wire) &&
-                                 std::ranges::count(earlier.group_ports(), client.login.root.port.wire()) > 0)
-    locator.presume(earlier);
-  client.session.background().spawn(
-      [&locator, path, stored = std::move(stored), deadline = client.deadline()] {
-        const auto map = locator.map(deadline);
-        const std::string present = map ? with_checksum((*map)->SerializeAsString()) : stored;
-        if (present == stored) return;
-        const Descriptor file(::open(path->c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-        std::ignore = ::write(file.get(), present.data(), present.size());
-        std::ignore = ::ftruncate(file.get(), std::ssize(present));
-      });
+                                 std::ranges::count(earlier.group_ports(), client.login.root.port.wire()) > 0) {
+    session.locator().presume(earlier);
+    if (is_recent(*path)) delay = kShortCommand;
+    // The handshake travels while the command prepares its first call.
+    if (const Result<Port> queue = session.locator().group_port(kRunGroup, session.loop().now()))
+      session.kernel().warm(*queue);
+  }
+  session.background().spawn([&session, path, delay, timeout = client.timeout] {
+    session.loop().sleep_for(delay);
+    const auto map = session.locator().map(session.loop().now() + timeout);
+    if (!map) return;
+    const std::string present = with_checksum((*map)->SerializeAsString());
+    const Descriptor file(::open(path->c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+    std::ignore = ::write(file.get(), present.data(), present.size());
+    std::ignore = ::ftruncate(file.get(), std::ssize(present));
+  });
 }
 
 }  // namespace wick

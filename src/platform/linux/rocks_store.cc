@@ -9,6 +9,8 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include <mutex>
+#include <span>
 #include <thread>
 
 #include "platform/bad_sectors.h"
@@ -18,6 +20,11 @@
 #include "platform/linux/store_writes.h"
 #include "platform/linux/table_reads.h"
 #include "wick/threads.h"
+
+// The linker makes these if RocksDB's constructors have been put off: see cmake/dependencies.cmake.
+using Constructor = void (*)();
+[[gnu::weak]] extern const Constructor kFirstConstructor[] asm("__start_rocksdb_constructors");
+[[gnu::weak]] extern const Constructor kConstructorsEnd[] asm("__stop_rocksdb_constructors");
 
 namespace wick {
 namespace {
@@ -37,6 +44,15 @@ class NoLog final : public rocksdb::Logger {
   using rocksdb::Logger::Logv;
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
+
+// This is the first use of RocksDB.
+std::shared_ptr<StoreMemory> make_memory() {
+  static std::once_flag constructed;
+  std::call_once(constructed, [] {
+    for (const Constructor construct : std::span(kFirstConstructor, kConstructorsEnd)) construct();
+  });
+  return std::make_shared<StoreMemory>();
+}
 
 rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
   rocksdb::BlockBasedTableOptions tables;
@@ -329,7 +345,7 @@ Result<bool> has_tables_but_no_root(const std::filesystem::path& folder) {
 
 RocksStores::RocksStores(Loop& loop)
     : loop_(loop),
-      memory_(std::make_shared<StoreMemory>()),
+      memory_(make_memory()),
       fullness_(std::make_shared<DiskFullness>()),
       options_(std::make_unique<rocksdb::Options>(make_options(memory_))) {}
 
