@@ -50,8 +50,9 @@ void use_last_leaders(const Client& client, const Folder& folder) {
   Session& session = client.session;
   Duration delay{};
   // The root shows that the file is of this cluster, with its present secret.
-  if (proto::ClusterMap earlier; stored == with_checksum(wire) && earlier.ParseFromString(wire) &&
-                                 std::ranges::count(earlier.group_ports(), client.login.root.port.wire()) > 0) {
+  if (proto::ClusterMap earlier;
+      stored == with_checksum(wire) && earlier.ParseFromString(wire) &&
+      std::ranges::count(earlier.group_ports(), client.login.root.port.wire()) > 0) {
     session.locator().presume(earlier);
     if (is_recent(*path)) delay = kShortCommand;
     // The handshake travels while the command prepares its first call.
