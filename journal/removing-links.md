@@ -48,7 +48,10 @@ The cost is the one for which this lost before: `tar` and `cp -a` do not enter a
 - **The shared index.** A first trial left links to the mount. Then every `stat` of an artist's job would cross FUSE, since her show is a link. Two records, one for each name, would have had to be forgotten together.
   One record serves both, and the reader checks that no stored name has the hidden one.
 - **Jobs** get their folder with each link under its own name. The processor still resolves hidden names, since outputs, arguments and stored symlinks have them.
-- **A rename between a link and a file** is refused by the servers, which take the link for a directory. `ln -sfn` over a link is common enough, so the mount removes the link first. The other way would remove a file first, and stays refused.
+- **A rename between a link and a file** is refused by the servers, which take the link for a directory. The mount first removed the link, which left the name missing for an instant. The servers now allow both ways
+  to a caller that names the version which is to go. That needs no new field, and the steps are ones that 0.4.0 applies.
+- **Unpacking an archive over its own folder** removed the link, and made a symlink that led nowhere. Remembering removed links in the mount would have failed across machines and jobs. The history has them already, so a symlink
+  to its own hidden name now restores the last link of that name. That needs no more rights than `wick restore`. An archive that is unpacked elsewhere still has a dead symlink, as any relative one that leaves its tree would be.
 
 **Full paths.** `wick mkdir -p $PWD/x` built a stray tree, named after the mount's folder. Where the name space has that folder too, letting the mount win would turn `wick rm /show/x` on a mount at `/show` into a removal of `/x`,
 and letting the name space win would keep the bug for everybody who has met it. So that case is refused. Outside a mount nothing changes, and a target whose first name is not on the local disk costs one `statx`.

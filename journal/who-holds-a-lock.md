@@ -53,7 +53,15 @@ Those 20 files lose their cached pages at each unlock, which is the only way to 
 | **After a loss, while all the file's handles are lost ones, whoever has it open is an heir** | Chosen. It costs nothing before a loss, and a stranger's own open suspends the search. Heirs that were found stay fenced |
 
 All processes are looked at once, at the loss, and after that whoever calls. The loss is handled where nothing may yield, so the mount waits for the search, for at most 0.5 s. A file's versions share an inode number,
-so the search compares FUSE's file handles. What is given up is a daemon whose file a stranger on its machine has had open since before the loss, and one that holds a folder's lock.
+so the search compares FUSE's file handles. What is given up is a daemon that holds a folder's lock.
+
+That rule missed a daemon whose file was open twice, or open to a stranger. Linux shows no open's handle, but `kcmp` says which descriptors share an open, and the mount knows who made each handle.
+
+| Option | Verdict |
+| --- | --- |
+| Take a copy of the descriptor with `pidfd_getfd`, and ask the mount which handle it is | Exact, but Yama refuses it to a plain user's mount |
+| Spare whoever descends from the opener of a sound handle | A daemon that opens the file again would spare itself |
+| **Spare an open only if some process has it that has no more opens of the file than it has made and not lost** | Chosen. Where that cannot tell, it fences: a stranger's daemon, whose opener has gone, gets `EIO` for as long as the lost descriptor stays open |
 
 | Wrong guess | What happened | Now |
 | --- | --- | --- |

@@ -11,4 +11,4 @@ leave such a mount with no cache. A search of all of `/proc` would slow each loc
 
 **Cost.** Such a reader's every read is a request.
 
-**Test.** Two in `tests/system/test_mount_log_order.py`. The race is narrow, and neither failed in four runs without the fix.
+**Test.** Three in `tests/system/test_mount_log_order.py`, of which the one for a sent descriptor may fail. The race is narrow, and the other two did not fail in four runs without the fix.

@@ -68,14 +68,19 @@ class KnownMountBugs(MountTest):
         self.assertEqual(first("fcntl.lockf(f, fcntl.LOCK_UN, 1, 120)"), "ok")
         self.assertIn("ok", [each(lock("EX", 120)) for each in (first, second)])
 
-    @known_bug("a follower of a shared log gets ESTALE once its own machine has changed the log's mode")
-    def test_a_follower_outlasts_a_change_of_mode(self):
+    @known_bug("`cp` is refused a name that it has just found free, since another machine is making the file")
+    def test_a_copy_replaces_a_file_that_another_machine_is_making(self):
+        with open(self.a / "f", "xb", 0):
+            self.assertEqual(shell("echo new > t; cp t f 2>&1 || :", self.b), "")
+
+    @known_bug("a follower of a shared log gets ESTALE once its own machine has edited the log")
+    def test_a_follower_outlasts_an_edit(self):
         (self.a / "log").write_text("first\n")
         with open(self.a / "log", "ab", 0) as log:
             follower = Holder(self, self.a)
-            self.assertEqual(follower("f = open('log'); f.read(); os.fchmod(f.fileno(), 0o664)"), "ok")
+            self.assertEqual(follower("f = open('log'); f.read()"), "ok")
+            shell("printf F 1<> log", self.a)
             log.write(b"here\n")
-            with open(self.b / "log", "a") as theirs:
-                theirs.write("there\n")
+            shell("echo there >> log", self.b)
             os.fsync(log.fileno())
             self.assertEqual(follower("f.read()"), "ok")

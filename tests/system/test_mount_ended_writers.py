@@ -3,8 +3,9 @@
 import signal
 from pathlib import Path
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from deaths import DeathsTest
+from mounts import shell
 from test_mount_locks import Holder
 
 POOL = """python3 -c '
@@ -93,10 +94,10 @@ frame = open("frame", "wb", 0); frame.write(b"half")
         monitor = "exec 5<> <(:) 6<> <(:); bash -c 'echo tick; echo >&5; read <&6' > frame & read <&5"
         self.check_is_held(f"{monitor}; kill $!; wait", "tick\n")
 
-    @known_bug("a job cannot make a hard link to a file that is held for its outcome")
     def test_those_figures_can_be_linked(self):
         self.job(TICKER.format("> stats bash -c", "") + "; wait; ln stats copy || :")
         self.assertEqual(sorted(each.name for each in self.b.iterdir()), ["copy", "stats"])
+        self.assertEqual(shell("test copy -ef stats; cat copy", self.b), "tick\n")
 
     def test_an_openers_exit_is_a_close_whatever_its_status(self):
         for end, text in ("exit 143", "tick\n"), ("echo interrupted; exit 1", "tick\ninterrupted\n"):

@@ -151,7 +151,6 @@ class Links(MountTest):
             ln assets fourth; echo file > new; mv -T new fourth; cat fourth; rm fourth
             find . -printf '%p %y\\n' | sort""")
 
-    @known_bug("a link's name is missing for an instant while a symlink is renamed onto it")
     def test_it_is_replaced_in_one_step(self):
         link, replaced = self.b / "shot/assets", threading.Event()
 
@@ -169,10 +168,30 @@ class Links(MountTest):
                 replaced.set()
         self.assertTrue(watch.result())
 
-    @known_bug("unpacking an archive over a link puts a symlink that leads nowhere in its place")
     def test_it_outlasts_being_unpacked_over_itself(self):
         shell("tar cf shot.tar shot; tar xf shot.tar --no-same-owner", self.a)
         self.assertTrue((self.b / "shot/assets/a").exists())
+
+    def test_a_symlink_to_its_hidden_name_is_the_link_however_it_is_put_back(self):
+        for script in ("tar cf t shot; tar xf t --no-same-owner",
+                       "cp -a shot copy; rm shot/assets; cp -a copy/. shot",
+                       "cp -a shot copy; rm shot/assets; rsync -rl copy/ shot",
+                       "cp -a shot copy; ln -sfn elsewhere shot/assets; rsync -rl copy/ shot",
+                       "ln -sfn .wick-link.assets shot/assets",
+                       "cp -a shot copy; mv copy/assets shot/new; mv -T shot/new shot/assets"):
+            for run in (lambda script: shell(script, self.a), self.job):
+                with self.subTest(script):
+                    run(f"{script}; echo $$ > shot/assets/new; cmp {{shot/,}}assets/new; rm -rf copy")
+                    self.assertEqual(shell("ls -A shot; rm shot/assets/new", self.b), "assets\n")
+
+    def test_it_leads_nowhere_if_its_name_has_had_no_link(self):
+        shell("cp -a shot copy; ln -s .wick-link.assets shot/other; test -L copy/assets -a ! -e copy/assets; "
+              "test shot/other -ef assets; rm shot/assets; test ! -e shot/other", self.a)
+
+    def test_it_can_be_renamed_onto_a_file_or_symlink(self):
+        self.expect_as_on_a_local_disk("""cd shot; echo old > f; ln -s f s; exec 3< f
+            mv -T assets s; cat s/a; mv -T s f; cat f/a - <&3; mv f assets
+            find . -printf '%p %y\n' | sort""")
 
     @known_bug("inside a link that has been renamed, the working directory's path leads nowhere")
     def test_the_working_directory_follows_its_rename(self):

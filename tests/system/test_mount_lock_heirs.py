@@ -5,7 +5,7 @@ import signal
 import subprocess
 import unittest
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, shell
 
 # `pause` lets the test act, and `fork` goes on in a child.
@@ -209,11 +209,25 @@ class Heirs(MountTest):
         self.lose_lock(f"os.execlp('flock', 'flock', 'lock', 'sh', '-c', {script!r})")
         self.assertEqual((self.go_on(), (self.b / "table").read_text()), ("refused", "old"))
 
-    @known_bug("a daemon that has inherited a lock is not fenced while its machine has the file open again")
     def test_so_is_a_daemon_that_has_opened_the_file_twice(self):
         self.lose_lock("flock(lock := open('lock'), LOCK_EX); again = open('lock'); orphan()\n"
                        "pause(); pause(outcome(lambda: os.unlink('table')))")
         self.assertEqual(self.go_on(), EIO)
+
+    def test_or_has_opened_it_again_itself(self):
+        self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan(); again = open('lock')\n"
+                       "pause(); pause(outcome(lambda: os.unlink('table')))")
+        self.assertEqual((self.go_on(), (self.b / "table").read_text()), (EIO, "old"))
+
+    def test_a_stranger_that_has_had_it_open_all_along_hides_no_daemon_and_is_not_fenced(self):
+        stranger = "exec 9< lock 7<&9; kill -STOP $$; (printf new > table; echo done) & wait $!"
+        folder = self.lose_lock(
+            f"other = subprocess.Popen(['sh', '-c', {stranger!r}]); os.waitpid(other.pid, os.WUNTRACED)\n"
+            "fork(lambda: (os.wait(), other.wait(), os._exit(0)))\n"
+            "flock(lock := open('lock'), LOCK_EX); orphan()\n"
+            "pause(); pause(outcome(lambda: os.unlink('table'))); os.kill(other.pid, 18); os.read(0, 1)")
+        self.assertEqual((self.go_on(), self.go_on()), (EIO, "done"))
+        self.assertEqual((folder / "table").read_text(), "new")
 
     def test_a_daemon_stays_fenced_beside_a_stranger_with_any_version_of_the_lock_file(self):
         folder = self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan()\n"

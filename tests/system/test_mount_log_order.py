@@ -9,7 +9,7 @@ import sys
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
 from test_mount_mapped_logs import LINUX
@@ -48,6 +48,14 @@ class LogOrderTest(MountTest):
         shell("printf first >> log", self.b)
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         self.race_with_growth(folder, OPENS)
+
+    @unittest.skipUnless(os.geteuid() == 0, "it needs root")
+    @known_bug("a reader outside the mount's pid namespace that was sent its descriptor can read zeros")
+    def test_nor_those_out_there_that_were_sent_them_from_inside(self):
+        shell("printf first >> log", self.b)
+        mount, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+        inside = f"os.open('/proc/{mount.process.pid}/ns/pid_for_children', os.O_RDONLY)"
+        self.race_with_growth(folder, f"import ctypes; ctypes.CDLL(None).setns({inside}, 0)\n{IS_SENT_IT}")
 
     def test_nor_those_whose_file_only_another_machine_writes(self):
         for start in OPENS, IS_SENT_IT:
@@ -109,6 +117,19 @@ class LogOrderTest(MountTest):
             with failing_with(self, errno.ESTALE):
                 follower.read(99)
             self.assertEqual(log.read_text(), "other\nown\n")
+
+    def test_a_follower_outlasts_a_change_of_mode(self):
+        (self.a / "log").write_text("first\n")
+        with open(self.a / "log", "ab", 0) as log:
+            follower = Holder(self, self.a)
+            self.assertEqual(follower("f = open('log'); f.read(); os.fchmod(f.fileno(), 0o664)"), "ok")
+            log.write(b"here\n")
+            with open(self.b / "log", "a") as theirs:
+                theirs.write("there\n")
+            os.fsync(log.fileno())
+            self.assertEqual(follower(r"assert f.read() == 'there\nhere\n'"), "ok")
+            self.assertEqual(follower("assert os.fstat(f.fileno()).st_mode == 0o100664"), "ok")
+        self.assertEqual((self.b / "log").stat().st_mode, 0o100664)
 
     def test_a_reader_that_shares_a_draft_gets_the_others_lines_at_its_end(self):
         with open(self.a / "log", "wb", buffering=0) as first:

@@ -2,9 +2,8 @@
 
 import json
 
-from cluster import known_bug
 from mounts import shell
-from outputs import OLD, OutputTest, files_in, python
+from outputs import MISSING, OLD, WAIT, OutputTest, files_in, python
 
 
 class OutputRules(OutputTest):
@@ -100,10 +99,25 @@ class OutputRules(OutputTest):
         self.job("exec 3>> list; touch list; printf + >&3; exit 1", "--output=list", status=1)
         self.assertEqual(files_in(self.b), {"list": b"old+"})
 
-    @known_bug("an open for appending publishes a missing output, although the task goes on to rewrite it")
     def test_a_failed_task_leaves_no_output_that_it_had_first_opened_for_appending(self):
         self.job(": >> list; printf half > list; exit 1", "--output=list", status=1)
         self.assertEqual(files_in(self.b), {})
+
+    def test_nor_one_to_which_it_has_appended_nothing(self):
+        for script, status in (("touch list; : >> list; : >> list; exit 1", 1), (": >> list", 125),
+                               ("exec 3>> list; touch stamp; printf half > list; exit 1", 1)):
+            self.clear()
+            self.job(script, "--output=list", status=status)
+            self.assertFalse((self.b / "list").exists(), script)
+
+    def test_such_a_log_is_shared_with_others_all_the_same(self):
+        for start in ": >> list", "exec 3>> list":
+            for rest in ":", "cat list > seen", "printf ours >> list; cat list > seen":
+                self.story(MISSING, f"{start}; {WAIT}; {rest}", "printf theirs >> list")
+
+    def test_and_so_is_its_lock(self):
+        for start in "exec 3>> list", ": >> list; exec 3< list":
+            self.story(MISSING, f"{start}; flock 3; {WAIT}; printf ours >> list", "! flock -n list true")
 
     def test_a_retry_cannot_add_to_what_its_first_attempt_has_dropped(self):
         for before in ":", OLD:

@@ -101,26 +101,6 @@ Duration Processes::started_after_boot(pid_t process) const {
   return StatColumns(folder_->read(process, "stat")).start_time();
 }
 
-bool Processes::is_named(pid_t thread, std::string_view program) const {
-  return folder_->read(thread, "status").starts_with(fmt::format("Name:\t{}\n", program));
-}
-
-bool Processes::copies_regardless(pid_t thread) const {
-  return (is_named(thread, "cp") || is_named(thread, "install") || is_named(thread, "mv")) &&
-         spares_no_target(thread);
-}
-
-bool Processes::spares_no_target(pid_t thread) const {
-  // These are the options for backups, questions, no clobbering and updates, and some others that do no harm.
-  const auto may_spare_target = [](const auto& part) {
-    const std::string_view word(part);
-    const std::string_view letters = word.starts_with("--") ? word.substr(2, 1) : word;
-    return word.starts_with('-') && letters.find_first_of("binu") != std::string_view::npos;
-  };
-  const std::string words = folder_->read(thread, "cmdline");
-  return !words.empty() && std::ranges::none_of(std::views::split(words, '\0'), may_spare_target);
-}
-
 bool Processes::writes_to(pid_t thread, int descriptor, uint64_t inode_number) const {
   return writes_through(*folder_, thread, descriptor, {device_, inode_number});
 }

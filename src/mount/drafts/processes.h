@@ -48,10 +48,6 @@ class Processes {
   bool may_inspect(pid_t thread) const;
   // Rounded down. One of its threads must be waiting for the mount.
   Duration started_after_boot(pid_t process) const;
-  bool is_named(pid_t thread, std::string_view program) const;
-  // Whether it is a `cp`, `mv` or `install` that would have overwritten its target, had it found one. It must
-  // be waiting for the mount.
-  bool copies_regardless(pid_t thread) const;
   bool for_job() const { return for_job_; }
 
   // Whether that descriptor is open for writing to the inode. The thread must be waiting for the mount, and
@@ -80,8 +76,6 @@ class Processes {
     pid_t process = 0;
     Instant until = {};
   };
-
-  bool spares_no_target(pid_t thread) const;
 
   // The last thread is remembered, because one that makes many files asks again and again.
   mutable KnownThread last_;

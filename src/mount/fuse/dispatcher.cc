@@ -249,13 +249,7 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
     if ((which & FUSE_SET_ATTR_SIZE) == 0) {
       if ((which & FUSE_SET_ATTR_MTIME) != 0)
         WICK_TRY(before_touch(tree, {inode->parent, inode->entry.name}));
-      const InodeRef owner = owner_of_attributes(tree, inode);
-      const Finally tell([&] {
-        if (owner == inode) return;
-        tree.kernel_cache.drop_attributes(*owner);
-        tree.kernel_cache.drop_attributes(*inode);
-      });
-      return set_attributes(tree, request, owner, values, which);
+      return set_attributes(tree, request, inode, values, which);
     }
     WICK_TRY(
         (values.st_size == 0 ? before_replacing : before_rewrite)(tree, {inode->parent, inode->entry.name}));

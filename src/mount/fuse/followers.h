@@ -27,8 +27,8 @@ void tell_followers(Tree& tree, Inode& log);
 void tell_mirrors(Tree& tree, Inode& log);
 // Gives the inode's readers what this version has added to its end, if that is all it has done. Blocks.
 void give_new_lines(Tree& tree, const InodeRef& older, const Entry& newer);
-// The inode that takes a change of mode or time which is made through this one. Blocks.
-InodeRef owner_of_attributes(Tree& tree, const InodeRef& inode);
+// The inode that takes a change of mode or time which is made through this one.
+InodeRef owner_of_attributes(const InodeRef& inode);
 // For a file that the thread is opening to read. Blocks.
 void let_follow(Tree& tree, pid_t thread, Inode& opened);
 

@@ -1,8 +1,10 @@
 #include "mount/fuse/links.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "mount/fuse/lookups.h"
+#include "protocol/outage.h"
 
 namespace wick::mount {
 namespace {
@@ -34,6 +36,26 @@ Result<std::optional<Entry>> link_at(Tree& tree, const Place& place) {
     return std::nullopt;
   const InodeRef found = WICK_TRY(find(tree, place.parent, place.name));
   return found && shows_as_symlink(found->entry) ? std::optional(found->entry) : std::nullopt;
+}
+
+// A stored name of that form wins, and an output must wait for its task's end.
+Result<bool> stands_for_link(Tree& tree, const Place& place, std::string_view points_to) {
+  if (link_name_in(points_to) != place.name || tree.outputs.holds(place)) return false;
+  tree.drafts.wait_for_releases();
+  return points_to.size() > kMaxNameSize || !WICK_TRY(find(tree, place.parent, std::string(points_to)));
+}
+
+Result<std::optional<Entry>> restore_link(Tree& tree, const Place& place, uint64_t if_version) {
+  const Result<std::vector<PastEntry>> history = Names(tree.client).history(place.target());
+  if (!history && is_outage(history.error())) return fail(history.error());
+  if (!history) return std::nullopt;
+  const auto latest_first = *history | std::views::reverse;
+  const auto last = std::ranges::find_if(latest_first, shows_as_symlink, &PastEntry::entry);
+  if (last == latest_first.end()) return std::nullopt;
+  Result<Entry> link = tree.committer.change(place.target(), NameChange::Restore{last->entry.version},
+                                             {.if_version = if_version});
+  if (!link && link.error().code == Code::version_conflict && if_version == 0) return fail(Code::exists);
+  return WICK_TRY(std::move(link));
 }
 
 }  // namespace
@@ -72,12 +94,32 @@ Result<bool> remove_link(Tree& tree, const Place& place) {
   return true;
 }
 
-Result<void> make_way_past_link(Tree& tree, const Place& from, const Place& to) {
-  if (!WICK_TRY(link_at(tree, to))) return {};
+Result<bool> swaps_link_and_file(Tree& tree, const Place& from, const Place& to) {
+  const bool replaces_link = WICK_TRY(link_at(tree, to)).has_value();
+  if (!replaces_link && (tree.outputs.holds(to) || !WICK_TRY(link_at(tree, from)))) return false;
+  const Place& other = replaces_link ? from : to;
+  const InodeRef file = WICK_TRY(find(tree, other.parent, other.name));
+  return file && !file->directory;
+}
+
+Result<InodeRef> link_for_symlink(Tree& tree, const Place& place, std::string_view points_to) {
+  if (!WICK_TRY(stands_for_link(tree, place, points_to))) return nullptr;
+  const std::optional<Entry> link = WICK_TRY(restore_link(tree, place, 0));
+  return link ? symlink_to(tree, tree.inodes.add(place.parent, *link)) : nullptr;
+}
+
+Result<bool> becomes_link(Tree& tree, const Place& from, const Place& to, bool may_replace) {
+  const auto has_hidden_name = [&](const InodeRef& inode) {
+    return inode->is(EntryKind::symlink) && link_name_in(inode->entry.content) == to.name;
+  };
+  if (std::ranges::none_of(tree.inodes.at_name(*from.parent, from.name), has_hidden_name)) return false;
   const InodeRef moved = WICK_TRY(find(tree, from.parent, from.name));
-  if (!moved) return fail(Code::not_found);
-  if (!moved->directory) WICK_TRY(remove_link(tree, to));
-  return {};
+  if (!moved || !has_hidden_name(moved) || !WICK_TRY(stands_for_link(tree, to, moved->entry.content)))
+    return false;
+  const InodeRef there = WICK_TRY(find(tree, to.parent, to.name));
+  if (there && may_replace && shows_as_symlink(there->entry)) return true;
+  if (there && (!may_replace || !there->is(EntryKind::symlink))) return false;
+  return WICK_TRY(restore_link(tree, to, there ? there->entry.version : 0)).has_value();
 }
 
 Result<InodeRef> link_again(Tree& tree, const Inode& symlink, const Place& place) {

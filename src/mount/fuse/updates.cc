@@ -147,6 +147,7 @@ Result<bool> is_still_reserved(const Client& client, const Inode& inode) {
 // The caller has the inode's turn.
 Result<void> name_new_file(Tree& tree, Inode& inode) {
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
+  if (tree.drafts.awaits_first_line(inode)) tree.drafts.stop_holding(inode);
   // A declared output has no stored file until its task ends.
   if (inode.entry.version != 0 || !tree.drafts.may_publish(inode)) return {};
   Writing& writing = *inode.writing;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
+#include "mount/fuse/open_files.h"
 #include "mount/tree.h"
 #include "protocol/safety_times.h"
 
@@ -73,8 +74,8 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
     LostHolder& lost = lost_.emplace_back(holder.mapped());
     const Error cause = lock_lost(*lost.inode);
     if (tree_.processes.for_job()) tree_.client.claimant->refuse_changes(cause);
-    // Later an heir may be exiting, which hides its descriptors, or a stranger may have opened the file.
-    if (has_only_lost_handles(*lost.inode)) lost.heirs.look_at_all(tree_, *lost.inode);
+    // Later an heir may be exiting, which hides its descriptors.
+    if (const auto sound = sound_opens(*lost.inode)) lost.heirs.look_at_all(tree_, *lost.inode, *sound);
     OpenDrafts drafts;
     for (const InodeRef& each : tree_.drafts.open_files()) {
       keep_from_late_naming(*each);
@@ -113,19 +114,23 @@ void Locks::lift_fences(uint64_t handle) {
 }
 
 // Nobody counts a folder's handles, and a job is fenced as a whole.
-bool Locks::has_only_lost_handles(const Inode& inode) const {
-  const auto is_lost = [&](uint64_t handle) {
-    return std::ranges::any_of(lost_, [&](const Holder& lost) { return lost.handles.contains(handle); });
-  };
-  return !tree_.processes.for_job() && !inode.directory && std::ranges::all_of(inode.readers, is_lost) &&
-         std::ranges::all_of(inode.write_handles, is_lost);
+std::optional<SoundOpens> Locks::sound_opens(const Inode& inode) const {
+  if (tree_.processes.for_job() || inode.directory) return std::nullopt;
+  SoundOpens sound;
+  for (const std::set<uint64_t>* handles : {&inode.readers, &inode.write_handles}) {
+    for (const uint64_t handle : *handles) {
+      if (std::ranges::none_of(lost_, [&](const Holder& lost) { return lost.handles.contains(handle); }))
+        ++sound[tree_.processes.process_of(opener_in(handle))];
+    }
+  }
+  return sound;
 }
 
 bool Locks::is_fenced_by(const LostHolder& lost, pid_t process) const {
-  const bool may_look = has_only_lost_handles(*lost.inode);
+  const std::optional<SoundOpens> sound = sound_opens(*lost.inode);
   return tree_.processes.is_or_descends_from(process, [&](pid_t each) {
     if (lost.takers.contains(each)) return true;
-    if (may_look) lost.heirs.look_at(tree_, *lost.inode, each);
+    if (sound) lost.heirs.look_at(tree_, *lost.inode, *sound, each);
     return lost.heirs.includes(each);
   });
 }

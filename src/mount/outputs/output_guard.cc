@@ -19,6 +19,18 @@ Result<void> finish_removal(Tree& tree, const Place& place) {
   return tree.outputs.remove_hidden(place.path());
 }
 
+// Publishing it changes nothing then, and lets the task see the other machine's lines.
+Result<void> join_others_log(Tree& tree, const Place& place) {
+  const InodeRef log = tree.inodes.unpublished(*place.parent, place.name);
+  if (!log || !tree.drafts.awaits_first_line(*log) ||
+      !WICK_TRY(tree.committer.lookup(tree.client, directory_of(place), place.name)).value)
+    return {};
+  tree.drafts.wait_for_closes();
+  const auto turn = take_turn(tree.loop, *log);
+  if (tree.drafts.awaits_first_line(*log)) tree.drafts.stop_holding(*log);
+  return {};
+}
+
 }  // namespace
 
 Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
@@ -48,6 +60,7 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
 // A task that has only touched an output may go on to append to it, and must then see others' lines. So the
 // touch counts as having come before their change.
 Result<void> before_lookup(Tree& tree, const Place& place) {
+  if (tree.outputs.is_log(place)) return join_others_log(tree, place);
   if (!tree.outputs.covers(place) || tree.outputs.is_rewritten(place)) return {};
   const InodeRef touched = tree.inodes.unpublished(*place.parent, place.name);
   const std::optional<Entry> first = tree.first_looks.first_seen(place);

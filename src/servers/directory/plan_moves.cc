@@ -10,7 +10,11 @@ namespace {
 
 using stored::Step;
 
-Result<void> check_replaceable(const stored::Entry& source, const stored::Entry& old, std::string_view name) {
+// A link and a file take each other's place only for a caller that names the version which is to go.
+Result<void> check_replaceable(const stored::Entry& source, const stored::Entry& old,
+                               const proto::RenameRequest& request) {
+  if (request.has_if_version() && !source.home() && !old.home()) return {};
+  const std::string& name = request.name();
   const bool moves_directory = kind_of(source) == EntryKind::directory;
   if (moves_directory == (kind_of(old) == EntryKind::directory)) return {};
   return moves_directory ? fail(Code::not_directory, quoted_name(name) + " is not a directory")
@@ -81,7 +85,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   const bool onto_own_home = old.entry().home() && old.entry().object() == entry.object();
   const auto make_way = [&]() -> Result<Floor> {
     if (!old.has_entry() || conflicts || onto_own_home) return Floor();
-    WICK_TRY(check_replaceable(entry, old.entry(), request.name()));
+    WICK_TRY(check_replaceable(entry, old.entry(), request));
     return old.entry().home() ? retire(old.entry(), false) : Floor();
   };
   const Result<Floor> floor = make_way();
@@ -107,7 +111,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   // A file replaces any other file, so the plan holds however often the new name is saved meanwhile.
   if (kind_of(entry) != EntryKind::directory && !conflicts) {
     put.clear_planned();
-    put.mutable_put()->set_spares_directory_links(true);
+    put.mutable_put()->set_spares_directory_links(!request.has_if_version());
   }
   if (request.has_if_version()) put.set_if_version(request.if_version());
   put.set_shown_rights(call_.capability.rights);
