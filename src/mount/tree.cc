@@ -1,7 +1,7 @@
 #include "mount/tree.h"
 
 #include "client/claims/claimant.h"
-#include "mount/fuse/followers.h"
+#include "mount/files/followers.h"
 
 namespace wick::mount {
 

@@ -1,5 +1,5 @@
 // Replaying changes on another version gives what the same calls would have made of that version.
-#include "mount/drafts/changes.h"
+#include "mount/files/changes.h"
 
 #include <random>
 

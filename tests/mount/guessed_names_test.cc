@@ -2,7 +2,7 @@
 #include "client/claims/claimant.h"
 #include "client/names/name_cache.h"
 #include "directory/name_space.h"
-#include "mount/behind/claimed_names.h"
+#include "mount/names/claimed_names.h"
 #include "protocol/claim.wick.h"
 #include "protocol/directory.wick.h"
 

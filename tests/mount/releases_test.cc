@@ -1,4 +1,4 @@
-#include "mount/drafts/releases.h"
+#include "mount/files/releases.h"
 
 #include <gtest/gtest.h>
 

@@ -7,9 +7,9 @@
 #include <map>
 #include <variant>
 
-#include "mount/behind/claimed_directories.h"
-#include "mount/behind/claimed_names.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/names/claimed_directories.h"
+#include "mount/names/claimed_names.h"
 #include "protocol/directory.pb.h"
 
 namespace wick::mount {

@@ -1,7 +1,7 @@
 #include "mount/behind/batch_deadline.h"
 
 #include "client/claims/claimant.h"
-#include "mount/outputs/patience.h"
+#include "mount/files/patience.h"
 
 namespace wick::mount {
 namespace {

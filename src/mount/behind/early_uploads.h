@@ -5,7 +5,7 @@
 #include <map>
 #include <span>
 
-#include "mount/drafts/publisher.h"
+#include "mount/files/publisher.h"
 
 namespace wick::mount {
 

@@ -4,9 +4,9 @@
 // These are guesses. A wrong one costs only a claim that is given back.
 #pragma once
 
-#include "mount/behind/claimed_directories.h"
-#include "mount/behind/claimed_names.h"
 #include "mount/behind/path_patterns.h"
+#include "mount/names/claimed_directories.h"
+#include "mount/names/claimed_names.h"
 #include "mount/prefetch/profile_store.h"
 
 namespace wick::mount {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "mount/behind/commit_queue.h"
-#include "mount/drafts/writing.h"
+#include "mount/files/writing.h"
 
 namespace wick::mount {
 

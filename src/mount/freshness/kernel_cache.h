@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "client/names/name_cache.h"
+#include "mount/files/inodes.h"
 #include "mount/freshness/page_fills.h"
-#include "mount/fuse/inodes.h"
 #include "wick/linux_loop.h"
 
 namespace wick::mount {

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "mount/drafts/writing.h"
+#include "mount/files/writing.h"
 #include "mount/freshness/reads_under_way.h"
 #include "platform/linux/turn_helper.h"
 

@@ -12,9 +12,9 @@
 #include <memory>
 #include <set>
 
-#include "mount/drafts/processes.h"
+#include "mount/files/inodes.h"
 #include "mount/freshness/kernel_cache.h"
-#include "mount/fuse/inodes.h"
+#include "mount/fuse/processes.h"
 #include "platform/linux/descriptor.h"
 #include "wick/linux_loop.h"
 

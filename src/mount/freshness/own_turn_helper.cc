@@ -1,6 +1,6 @@
 #include "mount/freshness/own_turn_helper.h"
 
-#include "mount/drafts/proc_folder.h"
+#include "mount/fuse/proc_folder.h"
 #include "platform/linux/turn_helper.h"
 
 namespace wick::mount {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <atomic>
 
-#include "mount/drafts/proc_folder.h"
 #include "mount/fuse/detached.h"
 #include "mount/fuse/open_files.h"
+#include "mount/fuse/proc_folder.h"
 
 namespace wick::mount {
 namespace {

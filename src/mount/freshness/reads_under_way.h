@@ -3,8 +3,8 @@
 // the zeros that fill that page. Such a thread is runnable, so a file grows only once no reader can be there.
 #pragma once
 
-#include "mount/drafts/processes.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/fuse/processes.h"
 
 namespace wick::mount {
 

@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "mount/drafts/proc_folder.h"
 #include "mount/fuse/detached.h"
+#include "mount/fuse/proc_folder.h"
 #include "mount/tree.h"
 
 namespace wick::mount {

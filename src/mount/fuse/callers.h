@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "mount/drafts/processes.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/fuse/processes.h"
 
 namespace wick::mount {
 

@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 
+#include "mount/files/reads_in_hand.h"
 #include "mount/fuse/busy_poll.h"
 #include "mount/fuse/fuse.h"
-#include "mount/fuse/reads_in_hand.h"
 #include "wick/linux_loop.h"
 
 namespace wick::mount {

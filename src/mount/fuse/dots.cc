@@ -5,9 +5,9 @@
 
 #include "client/leases/leases.h"
 #include "client/names/cached_directories.h"
-#include "mount/drafts/proc_folder.h"
 #include "mount/fuse/callers.h"
 #include "mount/fuse/detached.h"
+#include "mount/fuse/proc_folder.h"
 
 namespace wick::mount {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "mount/drafts/footing.h"
+#include "mount/files/footing.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {

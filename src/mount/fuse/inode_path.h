@@ -1,7 +1,7 @@
 // An inode's path from the mount's root, with no slash at its start, for use as a hint.
 #pragma once
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

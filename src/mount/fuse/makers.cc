@@ -5,7 +5,7 @@
 #include <map>
 #include <ranges>
 
-#include "mount/drafts/proc_folder.h"
+#include "mount/fuse/proc_folder.h"
 
 namespace wick::mount {
 namespace {

@@ -8,8 +8,8 @@
 #include <set>
 #include <unordered_map>
 
-#include "mount/drafts/processes.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/fuse/processes.h"
 
 namespace wick::mount {
 

@@ -1,6 +1,6 @@
 #include "mount/fuse/mapped_logs.h"
 
-#include "mount/fuse/followers.h"
+#include "mount/files/followers.h"
 
 namespace wick::mount {
 namespace {

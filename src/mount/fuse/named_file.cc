@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "client/names/shown_links.h"
-#include "mount/drafts/footing.h"
+#include "mount/files/footing.h"
 
 namespace wick::mount {
 

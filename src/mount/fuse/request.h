@@ -10,8 +10,8 @@
 #include <span>
 #include <string_view>
 
-#include "mount/drafts/processes.h"
 #include "mount/fuse/fuse.h"
+#include "mount/fuse/processes.h"
 #include "wick/bytes.h"
 #include "wick/error.h"
 #include "wick/loop.h"

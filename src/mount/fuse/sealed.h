@@ -4,7 +4,7 @@
 // the names in it, which checks all that, and keeps only what lies deeper. Opens are still checked.
 #pragma once
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "client/names/instance_fences.h"
-#include "mount/drafts/processes.h"
+#include "mount/fuse/processes.h"
 #include "platform/linux/descriptor.h"
 #include "protocol/instance_news.h"
 

@@ -6,7 +6,7 @@
 
 #include <sys/stat.h>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

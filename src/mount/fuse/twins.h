@@ -8,8 +8,8 @@
 #include <deque>
 #include <unordered_map>
 
-#include "mount/drafts/committer.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/names/committer.h"
 #include "mount/prefetch/index_feeder.h"
 
 namespace wick::mount {

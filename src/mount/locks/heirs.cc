@@ -7,7 +7,7 @@
 #include <future>
 #include <thread>
 
-#include "mount/drafts/proc_folder.h"
+#include "mount/fuse/proc_folder.h"
 #include "mount/tree.h"
 
 namespace wick::mount {

@@ -10,7 +10,7 @@
 #include <set>
 #include <vector>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

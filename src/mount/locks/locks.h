@@ -13,9 +13,9 @@
 
 #include "client/claims/file_lock.h"
 #include "client/connect/lock_notes.h"
-#include "mount/drafts/processes.h"
-#include "mount/drafts/releases.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/files/releases.h"
+#include "mount/fuse/processes.h"
 #include "mount/fuse/request.h"
 #include "mount/locks/deadlocks.h"
 #include "mount/locks/heirs.h"

@@ -6,7 +6,7 @@
 #include <array>
 #include <ranges>
 
-#include "mount/drafts/writing.h"
+#include "mount/files/writing.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {

@@ -15,8 +15,8 @@
 #include <string>
 
 #include "client/jobs/job_paths.h"
-#include "mount/drafts/committer.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/names/committer.h"
 #include "mount/prefetch/index_feeder.h"
 
 namespace wick::mount {

@@ -6,7 +6,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/names/name_calls.h"
-#include "mount/outputs/patience.h"
+#include "mount/files/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {

@@ -6,7 +6,7 @@
 #include <map>
 #include <span>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 #include "wick/threads.h"
 
 namespace wick::mount {

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "mount/outputs/patience.h"
+#include "mount/files/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {

@@ -9,7 +9,7 @@
 #include <optional>
 #include <span>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

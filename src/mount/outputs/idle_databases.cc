@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/claims/claimant.h"
-#include "mount/outputs/patience.h"
+#include "mount/files/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/claims/file_lock.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 #include "wick/names.h"
 
 namespace wick::mount {

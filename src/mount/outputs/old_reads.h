@@ -5,7 +5,7 @@
 
 #include <unordered_map>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

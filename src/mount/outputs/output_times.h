@@ -12,7 +12,7 @@
 #include <span>
 
 #include "client/claims/claim.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 
 namespace wick::mount {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "mount/files/patience.h"
 #include "mount/outputs/idle_databases.h"
-#include "mount/outputs/patience.h"
 #include "protocol/claim_limits.h"
 #include "protocol/descriptor.h"
 

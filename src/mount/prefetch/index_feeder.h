@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 #include "mount/prefetch/index_writer.h"
 #include "wick/session.h"
 

@@ -1,7 +1,7 @@
 #include "mount/prefetch/inputs.h"
 
 #include "client/files/file_cache.h"
-#include "mount/drafts/writing.h"
+#include "mount/files/writing.h"
 #include "mount/fuse/inode_path.h"
 #include "mount/prefetch/scattered_reads.h"
 

@@ -7,8 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "mount/behind/claimed_directories.h"
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
+#include "mount/names/claimed_directories.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/linux_guesses.h"
 #include "mount/prefetch/page_giver.h"

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "mount/drafts/servers_clock.h"
+#include "mount/names/servers_clock.h"
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/shared_indexes.h"
 

@@ -1,7 +1,7 @@
 // Fetches the next frames while a program on a workstation plays a numbered sequence of large files.
 #pragma once
 
-#include "mount/fuse/inodes.h"
+#include "mount/files/inodes.h"
 #include "mount/prefetch/sequence_follower.h"
 #include "wick/session.h"
 

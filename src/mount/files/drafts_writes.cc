@@ -1,0 +1,162 @@
+// Writes, stores and truncations, which change a draft and are recorded in its `Changes`.
+#include "mount/files/drafts.h"
+#include "mount/fuse/request.h"
+
+namespace wick::mount {
+namespace {
+
+Error has_several_names() { return {Code::denied, "a file with several names cannot be changed in place"}; }
+
+}  // namespace
+
+Result<Draft*> Drafts::begin_change(Inode& inode) {
+  Writing& writing = *inode.writing;
+  if (writing.is(DraftState::failed)) return fail(writing.failure());
+  if (inode.entry.links > 1 && !writing.spoiled()) return fail(has_several_names());
+  if (!writing.draft) {
+    const File base = inode.entry.file();
+    writing.draft = Files(client_).draft(writing.has_saved_bytes ? &base : nullptr);
+  }
+  writing.upload.reset();
+  writing.failed_close.reset();
+  return writing.draft.get();
+}
+
+Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
+  if (!outcome) return fail(failures_.spoil(inode, DraftState::failed, std::move(outcome).error()));
+  // Until now a close had no reason to wait for this change.
+  if (!inode.writing->spoiled()) inode.writing->become(DraftState::changed);
+  inode.entry.size = inode.writing->draft->size();
+  inode.time_set = false;
+  inode.entry.changed = publisher_.wall_time();
+  inode.entry.modified = inode.entry.changed;
+  on_changed(inode);
+  return {};
+}
+
+// Linux sends a mapping's whole pages, so they are compared with what it had read into them.
+Result<void> Drafts::store(Inode& inode, const Write& write) {
+  Writing& writing = *inode.writing;
+  writing.mapped = true;
+  const std::shared_ptr<Draft> old = writing.old_pages;
+  if (inode.has_stale_pages && !old)
+    return fail(Code::version_conflict, "its mapped pages have bytes that were never written");
+  const uint64_t size = inode.entry.size;
+  if (writing.replaces()) {
+    writing.record([&](Changes& changes) { changes.write(size, write.offset, write.data.size()); });
+    return writing.draft->write(write.offset, write.data);
+  }
+  std::string before(WICK_TRY(writing.draft->read(write.offset, write.data.size())).view());
+  before.resize(write.data.size());
+  std::string after(write.data);
+  // During an update the page may have been read from either version, so a store differs from both.
+  if (old) {
+    std::string older(WICK_TRY(old->read(write.offset, write.data.size())).view());
+    older.resize(write.data.size());
+    for (size_t at = 0; at < after.size(); ++at) {
+      if (after[at] == older[at]) after[at] = before[at];
+    }
+    WICK_TRY(old->write(write.offset, write.data));
+  }
+  writing.record([&](Changes& changes) { changes.store(size, write.offset, before, after); });
+  // A page may reach past the end of a version that has become shorter.
+  while (write.offset + after.size() > size && after.ends_with('\0')) after.pop_back();
+  return after.empty() ? Result<void>() : writing.draft->write(write.offset, after);
+}
+
+Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
+  const std::shared_ptr<Writing> writing = inode.writing;
+  if (!writing) return fail(Code::io, "the file is closed");
+  // The writer is looked at before anything blocks, while its thread is sure to be waiting for this request.
+  if (write.kind != WriteKind::mapped) privacy_.note_write(inode, request.thread());
+  // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
+  if (write.kind == WriteKind::appended && inode.parent && !inode.unpublished()) {
+    for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
+      std::ignore = publish_so_far(other);
+  }
+  const auto turn = take_turn(loop_, inode);
+  // A killed writer is answered early, so its release may have come first.
+  if (!inode.writing) return fail(Code::io, "the file is closed");
+  // A store cannot be refused, so it goes into the history, and the next close fails.
+  if (write.kind == WriteKind::mapped && inode.entry.links > 1)
+    failures_.spoil(inode, DraftState::unfinished, has_several_names());
+  Draft* draft = WICK_TRY(begin_change(inode));
+  const uint64_t size = inode.entry.size;
+  // Linux starts an append at the size that it knows. So any other offset is the program's choice, as with
+  // `RWF_NOAPPEND`.
+  const bool appends =
+      write.kind == WriteKind::appended && (write.offset == size || write.offset == inode.size_in_linux);
+  writing->has_appender = writing->has_appender && appends;
+  if (write.kind == WriteKind::mapped) {
+    WICK_TRY(end_change(inode, store(inode, write)));
+    return write.offset;
+  }
+  const uint64_t offset = appends ? size : write.offset;
+  Result<void> written = draft->write(offset, write.data);
+  // A write that added nothing leaves a sound log, which its program may write for days. A job fails
+  // instead.
+  if (!written && writing->is_log && offset == size && !for_job_ && is_outage(written.error()) &&
+      draft->size() == size)
+    return fail(std::move(written).error());
+  // A program repeats a write that was interrupted, and only an append would then be there twice.
+  const bool is_heard = request.see_through();
+  const bool undone = written && !is_heard && appends;
+  if (undone) written = draft->truncate(size);
+  if (written && !undone) {
+    writing->record([&](Changes& changes) {
+      appends ? changes.append(size) : changes.write(size, offset, write.data.size());
+    });
+    if (!is_heard) inode.keep_size_in_linux();
+    if (is_heard && inode.size_in_linux)
+      inode.size_in_linux = std::max(*inode.size_in_linux, write.offset + write.data.size());
+  }
+  WICK_TRY(end_change(inode, std::move(written)));
+  if (undone) return std::nullopt;
+  if (appends) writing->appender = request.thread();
+  return offset;
+}
+
+Result<bool> Drafts::truncate(Inode& inode, Request& request, uint64_t size, uint64_t handle,
+                              uint64_t saved_size) {
+  note_lock_held(inode);
+  // What has been closed must not become private again.
+  if (size == 0 && is_covered(inode)) wait_for_releases();
+  const auto turn = take_turn(loop_, inode);
+  if (!inode.writing) return fail(Code::io, "the file is closed");
+  if (handle != 0 ? !request.see_through() : request.is_answered()) return false;
+  Writing& writing = *inode.writing;
+  Draft* draft = WICK_TRY(begin_change(inode));
+  handle != 0 ? inode.size_in_linux.reset() : inode.keep_size_in_linux();
+  writing.record([&](Changes& changes) { changes.resize(std::max(inode.entry.size, saved_size), size); });
+  if (size == 0) {
+    writing.emptied();
+    if (handle != 0) writing.openers.add(processes_.process_of(request.thread()), handle);
+  } else {
+    writing.has_appender = false;
+  }
+  WICK_TRY(end_change(inode, draft->truncate(size)));
+  return true;
+}
+
+// The log fits only the version that it was written for. So each task that commits must replace that version.
+Result<void> Drafts::tie_to_database(const Inode& log) {
+  constexpr std::string_view kEnding = "-wal";
+  const std::string& name = log.entry.name;
+  if (!name.ends_with(kEnding) || !is_declared(log)) return {};
+  for (const InodeRef& database :
+       inodes_.at_name(*log.parent, name.substr(0, name.size() - kEnding.size()))) {
+    const auto is_unchanged = [&] {
+      const Writing* writing = database->writing.get();
+      return writing != nullptr && writing->handles > 0 && !writing->closing && !writing->draft;
+    };
+    if (!is_unchanged() || !is_declared(*database)) continue;
+    const auto turn = take_turn(loop_, *database);
+    if (!is_unchanged()) continue;
+    WICK_TRY(begin_change(*database));
+    database->writing->record([](Changes& changes) { changes.write(0, 0, 0); });
+    if (!database->writing->spoiled()) database->writing->become(DraftState::changed);
+  }
+  return {};
+}
+
+}  // namespace wick::mount

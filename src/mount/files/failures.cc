@@ -1,0 +1,74 @@
+#include "mount/files/failures.h"
+
+#include <fmt/format.h>
+
+#include "client/claims/claimant.h"
+
+namespace wick::mount {
+namespace {
+
+// How long a job's report waits for the numbers of its unfinished versions.
+constexpr Duration kPatienceWithHistory = 5s;
+constexpr size_t kMostHeldNamed = 8;
+
+}  // namespace
+
+Failures::Failures(LinuxLoop& loop, const Client& client, bool for_job)
+    : client_(client), history_(loop, client, for_job), for_job_(for_job) {}
+
+Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
+  Writing& writing = *inode.writing;
+  const Place place = {inode.parent, inode.entry.name};
+  if (!writing.spoiled()) {
+    // A missing directory must not make `write` or `close` say that the file is missing.
+    if (cause.code == Code::not_found || cause.code == Code::exists) cause.code = Code::version_conflict;
+    cause.message = fmt::format("{} could not be saved: {}", quoted_name(place.name), cause.message);
+    if (place.parent && !first_) first_ = cause;
+  }
+  writing.spoil(state, std::move(cause), place);
+  inode.superseded = true;
+  // Servers that have been silent for one timeout are told in the background.
+  if (is_outage(writing.failure())) writing.reservation = nullptr;
+  writing.let_go_of_name();
+  return writing.failure();
+}
+
+void Failures::note(const Error& cause) {
+  if (for_job_ && !first_) first_ = cause;
+}
+
+void Failures::note_held(Inode& inode) {
+  const InodeRef file = inode.shared_from_this();
+  std::erase_if(held_, [&](const InodeRef& each) {
+    return each == file || !each->unpublished() || each->writing->fate != Fate::held;
+  });
+  if (held_.size() < kMostHeldNamed) held_.push_back(file);
+}
+
+void Failures::lose_change(const Error& cause) {
+  if (!for_job_ || output_ != Output::passes) return;
+  output_ = Output::barred;
+  client_.claimant->refuse_changes({cause.code, "an earlier change could not be saved: " + cause.message});
+}
+
+bool Failures::lets_output_pass() {
+  if (output_ == Output::barred) output_ = Output::withheld;
+  return output_ == Output::passes;
+}
+
+std::string Failures::report() {
+  std::string line =
+      history_.report(for_job_ ? client_.session.loop().now() + kPatienceWithHistory : client_.deadline());
+  for (const InodeRef& file : held_) {
+    if (!file->parent || file->unpublished() || (file->writing && file->writing->spoiled())) continue;
+    line += fmt::format(
+        "{}{} appeared only when the task had succeeded, since a signal ended a process that had "
+        "it open",
+        line.empty() ? "" : ". ", quoted_name(Place{file->parent, file->entry.name}.path()));
+  }
+  if (output_ != Output::withheld) return line;
+  if (line.empty() && first_) line = first_->message;
+  return line + ". What it printed after the failed change is not shown";
+}
+
+}  // namespace wick::mount

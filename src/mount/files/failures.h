@@ -1,0 +1,45 @@
+// What follows when a draft cannot be published: it is spoiled and goes into the history, and its job fails.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "mount/files/history_keeper.h"
+
+namespace wick::mount {
+
+class Failures {
+ public:
+  Failures(LinuxLoop& loop, const Client& client, bool for_job);
+
+  // Makes the draft `unfinished` or `failed`, and gives its name back. Returns the error for its writer.
+  // Blocks.
+  Error spoil(Inode& inode, DraftState state, Error cause);
+  // Starts saving a spoiled draft that nobody writes any more. Never blocks.
+  void keep(const Inode& inode) { history_.keep(inode); }
+  // Fails the job for a cause that has spoiled no draft yet.
+  void note(const Error& cause);
+  // For a file that a death has made wait for the job's outcome, which the report mentions.
+  void note_held(Inode& inode);
+  // For a change that a job was told had been made. Nothing that the job did afterwards may be seen, so its
+  // changes are refused and its output is withheld from now on. Never blocks.
+  void lose_change(const Error& cause);
+
+  const std::optional<Error>& first() const { return first_; }
+  // Asked for each piece of a job's output, once the changes before it have ended.
+  bool lets_output_pass();
+  // As in `HistoryKeeper`.
+  std::string report();
+
+ private:
+  enum class Output : uint8_t { passes, barred, withheld };
+
+  Client client_;
+  HistoryKeeper history_;
+  bool for_job_;
+  std::optional<Error> first_;
+  std::vector<InodeRef> held_;  // The first few.
+  Output output_ = Output::passes;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,166 @@
+#include "mount/files/history_keeper.h"
+
+#include <fmt/format.h>
+#include <syslog.h>
+
+#include "client/files/hash_tree.h"
+#include "mount/files/late_log.h"
+#include "mount/fuse/detached.h"
+#include "mount/fuse/local_copy.h"
+#include "protocol/retry.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMostReported = 8;
+constexpr size_t kMostHomes = 32;
+// Beyond this many at once, a draft gets one try and does not wait for the servers, or for room on them.
+constexpr long kMostWaiting = 1024;
+constexpr Duration kRetryPause = 1s;
+
+struct Home {
+  Capability directory;
+  // The path from that directory to the draft's name.
+  std::string path;
+};
+
+// The directory in which the draft was, and then the nearest above it and the top, in case that one has been
+// removed or revoked.
+std::vector<Home> homes_of(const Place& place, const Capability& root) {
+  std::vector<Home> homes;
+  for (InodeRef each = place.parent; each && each->id != FUSE_ROOT_ID && homes.size() < kMostHomes;
+       each = each->parent ? each->parent : each->directory->last_parent.lock())
+    homes.push_back({each->entry.capability, Place{each, place.name}.path()});
+  homes.push_back({root, "/" + place.name});
+  return homes;
+}
+
+// What can still be read of a draft from that offset on, with zeros for the rest.
+Result<std::unique_ptr<Draft>> remains_of(const Client& client, Draft& draft, uint64_t from) {
+  std::unique_ptr<Draft> remains = Files(client).draft();
+  for (uint64_t offset = from, size = 0; offset < draft.size(); offset += size) {
+    size = files::kChunkSize - offset % files::kChunkSize;
+    const Result<Bytes> bytes = draft.read(offset, size);
+    if (!bytes && may_pass(bytes.error())) return fail(bytes.error());
+    if (bytes) WICK_TRY(remains->write(offset - from, bytes->view()));
+    client.session.loop().yield();
+  }
+  return remains;
+}
+
+}  // namespace
+
+struct HistoryKeeper::Case {
+  // The draft, and what it was when it was given up.
+  struct Work {
+    Entry entry;
+    std::shared_ptr<Draft> draft;
+    std::shared_ptr<void> hold;
+    std::vector<Home> homes;
+    uint64_t unsaved_from = 0;
+    bool is_partial = false;
+    bool is_homeless = false;  // Every one of those directories has been removed or revoked.
+    std::optional<LateLog> late_log = std::nullopt;
+  };
+
+  // The version that the draft began from may have been erased during a long outage.
+  static Result<Upload> upload(const Client& client, Work& work) {
+    Result<Upload> whole = work.draft->upload();
+    if (whole || may_pass(whole.error()) || work.is_partial) return whole;
+    std::unique_ptr<Draft> remains = WICK_TRY(remains_of(client, *work.draft, work.unsaved_from));
+    if (remains->size() == 0) return whole;
+    work.draft = std::move(remains);
+    work.is_partial = true;
+    return work.draft->upload();
+  }
+
+  // False if the servers do not have it.
+  bool save(const Client& client, Work& work, bool patient) {
+    const auto patiently = [&](const auto& attempt) {
+      return retry({client.session.loop(), kRetryPause}, std::cref(attempt),
+                   [&](const Error& error) { return patient && may_pass(error); });
+    };
+    if (work.late_log && patiently([&] { return work.late_log->save(client); })) {
+      remedy = "it has been saved since";
+      return true;
+    }
+    const Entry& entry = work.entry;
+    for (const Home& home : work.homes) {
+      const Result<Entry> kept = patiently([&]() -> Result<Entry> {
+        NameOptions options = {.mode = entry.mode, .modified = entry.modified, .unfinished = true};
+        const Target target = {home.directory, {entry.name}};
+        if (work.draft == nullptr) return Names(client).link(target, entry.capability, options);
+        return Names(client).save(target, WICK_TRY(upload(client, work)), options);
+      });
+      remedy = kept ? fmt::format("`wick restore {} {}` brings back what was written", quoted_name(home.path),
+                                  kept->version)
+                    : "it could not be kept in the history either: " + kept.error().message;
+      if (kept && work.is_partial) remedy += ", but not the parts that the servers no longer have";
+      if (kept || (kept.error().code != Code::not_found && kept.error().code != Code::bad_capability))
+        return kept.has_value();
+    }
+    work.is_homeless = true;
+    return false;
+  }
+
+  void save_locally(LinuxLoop& loop, const Work& work) {
+    const auto path = keep_local_copy(loop, *work.draft, work.entry.name);
+    remedy += path ? "; what was written is in " + quoted_name(path->native()) : "; " + path.error().message;
+  }
+
+  std::string text() const { return fmt::format("{}; {}", cause, remedy); }
+
+  std::string cause;
+  std::string remedy = "what was written will be in `wick history` once the servers have it";
+};
+
+HistoryKeeper::HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job)
+    : loop_(loop),
+      client_{client.session, client.login},
+      for_job_(for_job),
+      ended_(std::make_shared<Signal>(loop)) {
+  // No name changes, so an attempt that has been fenced may still do this.
+  client_.login.fence.reset();
+  client_.login.instances.reset();
+  client_.login.locks = nullptr;
+}
+
+void HistoryKeeper::keep(const Inode& inode) {
+  const Writing& writing = *inode.writing;
+  WICK_CHECK(writing.spoiled());
+  // A file that its program had removed has no history, and a symlink has no bytes.
+  if (!writing.spoiled_at().parent || !inode.is(EntryKind::file)) return;
+  ++loop_.counter("mount_drafts_unfinished_total");
+  const auto one = std::make_shared<Case>(Case{writing.failure().message});
+  if (count_++ < kMostReported) reported_.push_back(one);
+  Case::Work work = {.entry = inode.entry,
+                     .draft = writing.draft,
+                     .hold = writing.hold,
+                     .homes = homes_of(writing.spoiled_at(), client_.login.root),
+                     .unsaved_from = writing.changes().only_grow() ? writing.changes().base_size() : 0};
+  work.entry.name = writing.spoiled_at().name;
+  // A job may change no name after its end.
+  if (!for_job_ && writing.is_log && writing.may_be_named_late && writing.draft &&
+      may_pass(writing.failure()) && inode.parent == writing.spoiled_at().parent &&
+      inode.entry.name == work.entry.name)
+    work.late_log.emplace(inode);
+  client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
+                                      for_job = for_job_, ended = ended_]() mutable {
+    if (!one->save(client, work, ended.use_count() < kMostWaiting) && work.draft &&
+        (!for_job || work.is_homeless))
+      one->save_locally(loop, work);
+    if (!for_job)
+      run_detached(loop, Instant(), [said = one->text()] { syslog(LOG_WARNING, "%s", said.c_str()); });
+    std::exchange(ended, nullptr)->notify_all();
+  });
+}
+
+std::string HistoryKeeper::report(Instant deadline) {
+  ended_->wait_for([this] { return ended_.use_count() == 1; }, deadline);
+  std::string line;
+  for (const auto& one : reported_) line += (line.empty() ? "" : ". ") + one->text();
+  if (count_ > reported_.size()) line += fmt::format(". So it is with {} more", count_ - reported_.size());
+  return line;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,39 @@
+// A draft that is not published goes into its name's history, and is reported. A
+// workstation's log whose save was refused is saved after all, as a `LateLog`.
+//
+// The saving belongs to the session and not to the mount, so it outlasts a job that ends while the servers
+// are away.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "mount/files/writing.h"
+#include "wick/linux_loop.h"
+
+namespace wick::mount {
+
+class HistoryKeeper {
+ public:
+  // On a workstation each case also goes to the system log, since no call may be left to hear of it.
+  HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job);
+
+  // Starts saving a spoiled draft that nobody writes any more. Never blocks.
+  void keep(const Inode& inode);
+  // One line that names them and says how to bring them back, or nothing if there are none. Blocks until
+  // they are saved, or until the deadline.
+  std::string report(Instant deadline);
+
+ private:
+  struct Case;
+
+  LinuxLoop& loop_;
+  Client client_;
+  bool for_job_;
+  std::vector<std::shared_ptr<Case>> reported_;  // The first few.
+  size_t count_ = 0;
+  std::shared_ptr<Signal> ended_;  // Each case that is being saved has a copy.
+};
+
+}  // namespace wick::mount
