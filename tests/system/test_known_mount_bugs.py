@@ -81,6 +81,7 @@ class KnownMountBugs(MountTest):
             self.assertEqual(follower("f = open('log'); f.read()"), "ok")
             shell("printf F 1<> log", self.a)
             log.write(b"here\n")
-            shell("echo there >> log", self.b)
+            with open(self.b / "log", "a") as theirs:
+                theirs.write("there\n")
             os.fsync(log.fileno())
             self.assertEqual(follower("f.read()"), "ok")
