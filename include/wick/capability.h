@@ -1,7 +1,7 @@
 // Capabilities: the only names for objects, and the only authority over them.
 //
 // Text form: PORT:OBJECT:RIGHTS:CHECK in lower-case hex. Wire form: the same four fields in 44 bytes,
-// numbers big-endian.
+// numbers big-endian. The upper 28 bits of RIGHTS are the grant.
 #pragma once
 
 #include <array>
@@ -57,6 +57,10 @@ inline constexpr Rights kAllRights = kRead | kWrite | kDestroy | kOwn;
 Result<Rights> parse_rights(std::string_view letters);
 std::string rights_text(Rights rights);
 
+// What a capability for a file or directory was got through, such as a share or a login. It works only until
+// that grant ends. Numbers are never used again.
+enum class GrantId : uint32_t { none = 0, ended = (1 << 28) - 1 };
+
 struct Capability {
   static constexpr size_t kWireSize = 44;
 
@@ -64,8 +68,9 @@ struct Capability {
   uint64_t object = 0;
   Rights rights = 0;
   Check check{};
+  GrantId grant = GrantId::none;
 
-  // Both refuse an undefined rights bit, with `bad_capability`.
+  // Both refuse what is malformed, with `bad_capability`.
   static Result<Capability> parse(std::string_view text);
   static Result<Capability> from_wire(std::string_view bytes);
   std::string text() const;
@@ -89,9 +94,12 @@ class Mint {
  public:
   explicit Mint(const Secret& secret) : secret_(secret) {}
 
-  Capability make(const Port& port, uint64_t object, uint64_t generation, Rights rights = kAllRights) const;
-  // `bad_capability` unless `make` would give exactly this capability.
-  Result<void> verify(const Capability& capability, uint64_t generation) const;
+  Capability make(const Port& port, uint64_t object, uint64_t generation, Rights rights = kAllRights,
+                  GrantId grant = GrantId::none) const;
+  // `bad_capability` unless `make` would give exactly this capability for a grant that the caller knows to be
+  // in force.
+  Result<void> verify(const Capability& capability, uint64_t generation,
+                      GrantId in_force = GrantId::none) const;
 
  private:
   Secret secret_;

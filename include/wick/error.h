@@ -33,9 +33,10 @@ enum class Code : uint8_t {
   not_empty = 15,
   name_too_long = 16,
   too_large = 17,
-  fenced = 18,      // The job attempt that made the call has been replaced.
-  io = 19,          // The local machine refused something.
-  incomplete = 20,  // An operation of several changes stopped partway. What it had done stays done.
+  fenced = 18,       // The job attempt that made the call has been replaced.
+  io = 19,           // The local machine refused something.
+  incomplete = 20,   // An operation of several changes stopped partway. What it had done stays done.
+  cross_grant = 24,  // The two directories were reached through different shares, so only a copy will do.
 
   // A server's answers to the calling kernel, which acts on them. `trans` never returns these.
   busy = 64,       // Not executed; try again soon.

@@ -229,6 +229,10 @@ class Names {
   // `exists` if the name exists or is reserved.
   Result<std::unique_ptr<Reservation>> reserve(const Target& target);
 
+  // A capability with only the rights that are also in `keep`, for somebody else. If it is a directory's,
+  // revoking that directory also ends all that has been got through it.
+  Result<Capability> share(const Capability& capability, Rights keep);
+
   // Revokes the object and, if the target has names, puts the new capability in its entry.
   Result<Capability> revoke(const Target& target);
 

@@ -78,6 +78,7 @@ class Service {
   virtual Result<void> verify(Call& call);
 
   virtual Result<proto::Info> info(Call& call);
+  virtual Result<proto::Granted> restrict(Call& call, const proto::Restriction& restriction);
   // Raises the generation, and returns a capability for the new one with the caller's rights.
   virtual Result<proto::Granted> revoke(Call& call);
   virtual Result<proto::Nothing> destroy(Call& call);

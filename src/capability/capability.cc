@@ -12,9 +12,14 @@ namespace wick {
 namespace {
 
 constexpr std::string_view kRightLetters = "rwdo";  // By bit.
+constexpr int kGrantShift = 4;
 
 // Where port, object, rights and check begin in the wire form, and where it ends.
 constexpr std::array<size_t, 5> kFieldEdges = {0, 16, 24, 28, Capability::kWireSize};
+
+uint32_t rights_field(const Capability& capability) {
+  return std::to_underlying(capability.grant) << kGrantShift | capability.rights;
+}
 
 }  // namespace
 
@@ -71,15 +76,14 @@ Result<Capability> Capability::from_wire(std::string_view bytes) {
   std::memcpy(capability.check.data(), &bytes[kFieldEdges[3]], capability.check.size());
   capability.object = be64toh(capability.object);
   capability.rights = be32toh(capability.rights);
-  if ((capability.rights & ~kAllRights) != 0) {
-    return fail(Code::bad_capability, "the capability has a right that does not exist");
-  }
+  capability.grant = GrantId{capability.rights >> kGrantShift};
+  capability.rights &= kAllRights;
   return capability;
 }
 
 void Capability::write_wire(char* out) const {
   const uint64_t big_object = htobe64(object);
-  const uint32_t big_rights = htobe32(rights);
+  const uint32_t big_rights = htobe32(rights_field(*this));
   std::memcpy(out + kFieldEdges[0], port.bytes.data(), port.bytes.size());
   std::memcpy(out + kFieldEdges[1], &big_object, sizeof big_object);
   std::memcpy(out + kFieldEdges[2], &big_rights, sizeof big_rights);
@@ -93,12 +97,13 @@ std::string Capability::wire() const {
 }
 
 std::string Capability::text() const {
-  return fmt::format("{}:{:016x}:{:08x}:{}", port.text(), object, rights, to_hex(view_of(check)));
+  return fmt::format("{}:{:016x}:{:08x}:{}", port.text(), object, rights_field(*this),
+                     to_hex(view_of(check)));
 }
 
 bool Capability::operator==(const Capability& other) const {
   const bool same_check = crypto_verify_16(check.data(), other.check.data()) == 0;
-  return same_check && rights == other.rights && same_object(other);
+  return same_check && rights == other.rights && grant == other.grant && same_object(other);
 }
 
 }  // namespace wick

@@ -1,7 +1,7 @@
 // The check field. With MAC standing for SipHash-2-4 with a 128-bit key and output:
 //
-//   the owner's check          = MAC(the server's secret, port, object, generation)
-//   a check without one right  = MAC(the check with it, that right)
+//   the owner's check          = MAC(the server's secret, port, object, generation, and the grant if there is
+//   one) a check without one right  = MAC(the check with it, that right)
 //
 // Rights drop in one fixed order, so each set of rights has exactly one check, and no step can be undone.
 #include <endian.h>
@@ -39,18 +39,22 @@ std::optional<Capability> Capability::restricted(Rights keep) const {
   return narrower;
 }
 
-Capability Mint::make(const Port& port, uint64_t object, uint64_t generation, Rights rights) const {
+Capability Mint::make(const Port& port, uint64_t object, uint64_t generation, Rights rights,
+                      GrantId grant) const {
   const struct {
     Port port;
     uint64_t object;
     uint64_t generation;
-  } input{port, htobe64(object), htobe64(generation)};
-  static_assert(sizeof input == 32);
-  return *Capability{port, object, kAllRights, mac(secret_.data(), &input, sizeof input)}.restricted(rights);
+    uint64_t grant;
+  } input{port, htobe64(object), htobe64(generation), htobe64(std::to_underlying(grant))};
+  static_assert(sizeof input == 40);
+  const size_t size = sizeof input - (grant == GrantId::none ? sizeof input.grant : 0);
+  return *Capability{port, object, kAllRights, mac(secret_.data(), &input, size), grant}.restricted(rights);
 }
 
-Result<void> Mint::verify(const Capability& capability, uint64_t generation) const {
-  if (make(capability.port, capability.object, generation, capability.rights) == capability) return {};
+Result<void> Mint::verify(const Capability& capability, uint64_t generation, GrantId in_force) const {
+  if (make(capability.port, capability.object, generation, capability.rights, in_force) == capability)
+    return {};
   return fail(Code::bad_capability, "the capability is not valid: it was altered, or has been revoked");
 }
 

@@ -27,8 +27,8 @@ Port ClusterKeys::first_cluster_port() const {
   return PortKey::from_secret(derive_lasting(kClusterPort)).port;
 }
 
-Capability ClusterKeys::make(uint64_t object, uint64_t generation, Rights rights) const {
-  return mint_.make(group_key(group_of(object)).port, object, generation, rights);
+Capability ClusterKeys::make(uint64_t object, uint64_t generation, Rights rights, GrantId grant) const {
+  return mint_.make(group_key(group_of(object)).port, object, generation, rights, grant);
 }
 
 Result<void> ClusterKeys::require_server(const Capability& capability) const {

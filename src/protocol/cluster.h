@@ -42,7 +42,8 @@ enum class ObjectKind : uint8_t {
   server_pass = 8,
   // No pass. It can only be exchanged, once, for its account's pool pass.
   ticket = 9,
-  // Only in notices to caches: the account with this sequence has been removed.
+  // Only in notices to caches: the account with this sequence has been removed, or it marks grants that
+  // ended.
   removed_account = 32,
   // Only in notices and steps: all of a group's link sets, each of which is one name of it.
   link_sets = 33,
@@ -107,8 +108,13 @@ class ClusterKeys {
   Secret derive_lasting(std::string_view purpose) const { return derive_secret(secret_.first, purpose); }
   Port first_cluster_port() const;
 
-  // A capability for a system object, on its group's port.
-  Capability make(uint64_t object, uint64_t generation, Rights rights = kAllRights) const;
+  // A capability for a system object, on its group's port. What is shown to a caller must have the grant of
+  // the capability by which it was reached, or it would outlast that.
+  Capability make(uint64_t object, uint64_t generation, Rights rights, GrantId grant) const;
+  // With every right and no grant: for passes, and for the servers' own use.
+  Capability make(uint64_t object, uint64_t generation) const {
+    return make(object, generation, kAllRights, GrantId::none);
+  }
 
   // Servers present this to each other's own ports and group ports. Checking it needs no call.
   const Capability& server_pass() const { return server_pass_; }

@@ -50,6 +50,8 @@ enum class Gate : ProtocolVersion {
   snapshots = 6,
   // A service holds its units on a short lease, which any leader can renew.
   renewed_units = 6,
+  // A capability can have a grant, and an entry can store one.
+  grants = 6,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

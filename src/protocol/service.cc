@@ -9,14 +9,7 @@ Result<Message> Service::handle(Call& call) {
     case kInfoOperation:
       return invoke<Nothing>(call, 0, [&](const Nothing&) { return info(call); });
     case kRestrictOperation:
-      return invoke<proto::Restriction>(
-          call, 0, [&](const proto::Restriction& input) -> Result<proto::Granted> {
-            const Capability& held = call.capability;
-            proto::Granted granted;
-            granted.set_capability(
-                mint_.make(held.port, held.object, call.generation, held.rights & input.keep()).wire());
-            return granted;
-          });
+      return invoke<proto::Restriction>(call, 0, [&](const auto& input) { return restrict(call, input); });
     case kRevokeOperation:
       return invoke<Nothing>(call, kOwn, [&](const Nothing&) { return revoke(call); });
     case kDestroyOperation:
@@ -50,13 +43,23 @@ Result<proto::Info> Service::info(Call& /*call*/) {
   return info;
 }
 
+Result<proto::Granted> Service::restrict(Call& call, const proto::Restriction& restriction) {
+  const Capability& held = call.capability;
+  proto::Granted granted;
+  granted.set_capability(
+      mint_.make(held.port, held.object, call.generation, held.rights & restriction.keep(), held.grant)
+          .wire());
+  return granted;
+}
+
 Result<proto::Granted> Service::revoke(Call& call) {
   if (generations_ == nullptr) return fail(Code::invalid, "this object cannot be revoked");
   WICK_TRY(generations_->raise(call.object(), call.generation));
   const uint64_t raised = WICK_TRY(generations_->get(call.object()));
   proto::Granted granted;
   granted.set_capability(
-      mint_.make(call.capability.port, call.object(), raised, call.capability.rights).wire());
+      mint_.make(call.capability.port, call.object(), raised, call.capability.rights, call.capability.grant)
+          .wire());
   return granted;
 }
 

@@ -89,7 +89,8 @@ enum class MachineId : uint8_t {
   removals = 9,
   profiles = 10,
   growth = 11,
-  disputes = 17
+  disputes = 17,
+  grants = 23
 };
 
 class StateMachine {

@@ -74,12 +74,33 @@ TEST(Capability, RestrictingNeverWidensAndMatchesTheServer) {
   EXPECT_FALSE(kMint.make(kPort, 1, 0, kRead | kOwn).restricted(kRead));
 }
 
+TEST(Capability, AGrantCannotBeChangedOrDropped) {
+  const GrantId grant{0x1234567};
+  for (Rights rights = 0; rights <= kAllRights; ++rights) {
+    const Capability good = kMint.make(kPort, 7, 0, rights, grant);
+    EXPECT_EQ(Capability::parse(good.text()), good);
+    EXPECT_EQ(good.text().substr(50, 7), "1234567");
+    EXPECT_EQ(kMint.make(kPort, 7, 0, kAllRights, grant).restricted(rights), good);
+    EXPECT_TRUE(kMint.verify(good, 0, grant));
+    EXPECT_FALSE(accepted(good));
+    Capability plain = good;
+    plain.grant = GrantId::none;
+    EXPECT_FALSE(accepted(plain));
+    for (size_t bit = 0; bit < Capability::kWireSize * 8; ++bit) {
+      std::string wire = good.wire();
+      wire[bit / 8] ^= 1 << bit % 8;
+      const Capability changed = Capability::from_wire(wire).value();
+      EXPECT_FALSE(kMint.verify(changed, 0, changed.grant)) << "rights " << rights << ", bit " << bit;
+    }
+  }
+}
+
 TEST(Capability, AnUndefinedRightCannotBeLaundered) {
   Capability forged = kMint.make(kPort, 1, 0);
   forged.rights |= 0x10;
   EXPECT_FALSE(accepted(forged));
   EXPECT_FALSE(forged.restricted(kRead));
-  EXPECT_FALSE(Capability::parse(forged.text()));
+  EXPECT_FALSE(accepted(Capability::parse(forged.text())));
 }
 
 TEST(Capability, ANewGenerationRevokes) { EXPECT_FALSE(kMint.verify(kMint.make(kPort, 1, 0), 1)); }

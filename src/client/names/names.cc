@@ -227,6 +227,10 @@ Result<Entry> Names::hard_link(const Target& from, uint64_t serial, const Target
   return std::move(**touched[1].afterwards);
 }
 
+Result<Capability> Names::share(const Capability& capability, Rights keep) {
+  return object::restrict(client_.session.kernel(), capability, keep, client_.deadline());
+}
+
 Result<Capability> Names::revoke(const Target& target) {
   Kernel& kernel = client_.session.kernel();
   if (target.names.empty()) {

@@ -39,6 +39,8 @@ int error_number(Code code) {
       return ENAMETOOLONG;
     case Code::too_large:
       return EFBIG;
+    case Code::cross_grant:
+      return EXDEV;
     case Code::outcome_unknown:
     case Code::handler_failed:
     case Code::incomplete:

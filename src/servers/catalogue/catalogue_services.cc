@@ -29,6 +29,7 @@ proto::FileAtGeneration subject_of(const Call& call) {
   subject.set_file(call.object());
   subject.set_generation(call.generation);
   subject.set_rights(call.capability.rights);
+  subject.set_grant(std::to_underlying(call.capability.grant));
   return subject;
 }
 

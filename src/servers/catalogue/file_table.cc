@@ -299,7 +299,8 @@ Result<std::string> FileTable::revoke(Transaction& transaction,
   const uint64_t generation =
       WICK_TRY(raise_generation(transaction, command.file(), command.skipped(), false));
   proto::Granted granted;
-  granted.set_capability(keys_.make(command.file(), generation, command.rights()).wire());
+  granted.set_capability(
+      keys_.make(command.file(), generation, command.rights(), GrantId{command.grant()}).wire());
   return granted.SerializeAsString();
 }
 

@@ -26,7 +26,7 @@ bool is_pass(const Capability& capability) {
 }
 
 bool is_valid_by_its_hash(const ServerContext& context, const Capability& pass) {
-  return context.keys.make(pass.object, 0, pass.rights) == pass &&
+  return context.keys.make(pass.object, 0, pass.rights, GrantId::none) == pass &&
          !context.session.permits().removed.doubts(sequence_of(pass.object));
 }
 

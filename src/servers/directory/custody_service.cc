@@ -59,8 +59,8 @@ Result<proto::Granted> CustodyService::revive(Call& call, const proto::DeadEntry
     if (entry.object() != request.object())
       return fail(Code::version_conflict, quoted_name(request.name()) + " has just been replaced: try again");
     const uint64_t generation = WICK_TRY(inspect_own(entry.object())).generation();
-    proto::Granted reply =
-        granted(names_.keys().make(entry.object(), generation, shown_rights(found.directory(), entry)));
+    proto::Granted reply = granted(names_.keys().make(entry.object(), generation,
+                                                      shown_rights(found.directory(), entry), GrantId::none));
     if (generation == entry.generation()) return reply;
     if (found.directory().sealed()) {
       return fail(Code::denied,

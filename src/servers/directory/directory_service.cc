@@ -43,10 +43,10 @@ Plan whole_directory_plan(const Call& call) {
   return plan;
 }
 
-void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_t generation, Rights rights,
-                google::protobuf::RepeatedPtrField<std::string>& spares) {
+void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_t generation,
+                const Capability& parent, google::protobuf::RepeatedPtrField<std::string>& spares) {
   for (uint64_t object = first; object < first + count; ++object)
-    spares.Add(keys.make(object, generation, rights).wire());
+    spares.Add(keys.make(object, generation, parent.rights, parent.grant).wire());
 }
 
 // It asks the directory's group only if that has skipped numbers.
@@ -258,7 +258,7 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
           request.edits().empty() ? nullptr : names_.claims().find(request.edits(0).claim().id());
       guess != nullptr && guess->is_guess() && guess->object() == call.object()) {
     add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, guess->first_spare()),
-               guess->spares(), guess->spare_generation(), call.capability.rights, *changed.mutable_spares());
+               guess->spares(), guess->spare_generation(), call.capability, *changed.mutable_spares());
   }
   if (request.origin().has_fence())
     names_.fresh_outputs().note(call.object(), request, call.message.bulk, request.origin().claimant());
@@ -272,7 +272,7 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
     const Capability made = WICK_TRY(Capability::from_wire(changed.entries(0).capability()));
     if (const auto generation = generation_of(names_, made, request.origin().claimant()))
       add_spares(names_.keys(), made.object + 1, std::min(request.edits(0).claim().spares(), kMostSpares),
-                 *generation, call.capability.rights, *changed.mutable_spares());
+                 *generation, call.capability, *changed.mutable_spares());
   }
   if (!request.edits().empty()) add_afterwards(names_, call, request.origin(), request.edits(0), changed);
   return changed;
@@ -332,7 +332,7 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
                                            [&](const auto* other) { return other->claimant() != claimant; }));
     reply.set_modified(directory.modified());
     add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
-               claim->spares(), claim->spare_generation(), call.capability.rights, *reply.mutable_spares());
+               claim->spares(), claim->spare_generation(), call.capability, *reply.mutable_spares());
     return reply;
   };
   // Its holders stay on record. The claimant may discard the grant, and its mount has kept the names in
@@ -357,10 +357,10 @@ Result<proto::Granted> DirectoryService::revoke_entry(Call& call, const proto::R
 Result<proto::Granted> DirectoryService::revoke(Call& call) {
   const uint64_t skipped = WICK_TRY(skipped_numbers(names_.group()));
   proto::Granted granted;
-  granted.set_capability(
-      names_.keys()
-          .make(call.object(), next_generation(call.generation, skipped), call.capability.rights)
-          .wire());
+  granted.set_capability(names_.keys()
+                             .make(call.object(), next_generation(call.generation, skipped),
+                                   call.capability.rights, call.capability.grant)
+                             .wire());
   Plan plan = whole_directory_plan(call);
   plan.steps.back().set_skipped(skipped);
   plan.steps.back().mutable_revoke();

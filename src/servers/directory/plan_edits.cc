@@ -63,13 +63,15 @@ bool adds_state(const NameEdit& edit) {
 
 // A lookup must find every restriction that cannot be derived. Only the service can tell if they are genuine.
 Result<void> link_foreign(const Capability& capability, const NameEdit& edit, stored::Entry& entry) {
+  if (capability.grant != GrantId::none)
+    return fail(Code::bad_capability, "only a file's or directory's capability can have a grant");
   entry.add_foreign(capability.wire());
   auto given = edit.restrictions().begin();
   for (Rights keep = 0; keep < capability.rights; ++keep) {
     if (!capability.allows(keep) || capability.restricted(keep)) continue;
     if (given == edit.restrictions().end()) return fail(Code::invalid, "the link lacks a restriction");
     const Capability narrower = WICK_TRY(Capability::from_wire(*given++));
-    if (narrower.rights != keep || !narrower.same_object(capability))
+    if (narrower.rights != keep || narrower.grant != GrantId::none || !narrower.same_object(capability))
       return fail(Code::bad_capability, "the capability's service gave a wrong restriction of it");
     entry.add_foreign(narrower.wire());
   }
@@ -287,7 +289,7 @@ Result<void> Planner::link(const NameEdit& edit) {
   // Claiming the file checks the generation, so one that was never revoked needs no call of its own.
   const GroupId group = group_of(capability.object);
   if (!is_file || group >= kMostGroups ||
-      names_.keys().make(capability.object, 0, capability.rights) != capability) {
+      names_.keys().make(capability.object, 0, capability.rights, GrantId::none) != capability) {
     const proto::Inspection found = WICK_TRY(names_.inspect(capability, 0));
     entry.set_generation(found.generation());
     entry.set_sealed(found.directory().sealed());

@@ -52,7 +52,7 @@ inline Rights rights_of(const stored::Entry& entry) { return kAllRights & ~entry
 // Of a file's or directory's entry.
 inline Capability capability_of(const ClusterKeys& keys, const stored::Entry& entry,
                                 Rights keep = kAllRights) {
-  return keys.make(entry.object(), entry.generation(), rights_of(entry) & keep);
+  return keys.make(entry.object(), entry.generation(), rights_of(entry) & keep, GrantId::none);
 }
 
 // What the entry gives to a capability that has every right on the directory.

@@ -56,7 +56,7 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
     case Command::kRevokePass: {
       const uint64_t generation = next_generation(command.pass_generation(), command.skipped());
       set_pass_generation(transaction, pass, generation);
-      return granted(keys_.make(pass, generation, command.revoke_pass()));
+      return granted(keys_.make(pass, generation, command.revoke_pass(), GrantId::none));
     }
     case Command::kDestroyPass:
       set_pass_generation(transaction, pass, std::nullopt);

@@ -177,7 +177,7 @@ Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& q
 
 Capability job_capability(const Farm& farm, const Job& job, Rights rights) {
   return farm.context.keys.make(object_number(kRunGroup, ObjectKind::job, job.id()), job.record.generation(),
-                                rights);
+                                rights, GrantId::none);
 }
 
 proto::JobStatus job_status(Farm& farm, const Job& job) {
