@@ -27,8 +27,10 @@ class DiskFile {
   virtual ~DiskFile() = default;
 
   virtual uint64_t size() const = 0;
-  // Shorter than asked only at the end of the file.
+  // Shorter than asked only at the end of the file. A scrub's read adds nothing to Linux's cache.
   virtual Result<Bytes> read(uint64_t offset, size_t size, DiskPriority priority = DiskPriority::log) = 0;
+  // The same from the device itself, whatever Linux has cached, which stays there.
+  virtual Result<Bytes> read_device(uint64_t offset, size_t size, DiskPriority priority) = 0;
   // Writes the pieces one after another. With `sync`, also syncs, in the same trip off the loop.
   virtual Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
                              DiskPriority priority = DiskPriority::log) = 0;

@@ -138,6 +138,20 @@ TEST_P(DiskTest, AFileKeepsWhatWasWritten) {
   });
 }
 
+TEST_P(DiskTest, TheDeviceGivesAnyRange) {
+  run_with_disk([](Loop&, Disk& disk) {
+    std::string text;
+    for (int i = 0; i < 3000; ++i) text += key_of(i);
+    const auto file = disk.open_file("file").value();
+    ASSERT_TRUE(file->write(0, std::array{Bytes(text)}, true));
+    for (const size_t offset : {0, 1, 4095, 4096, 28'672, 29'999, 30'000}) {
+      for (const size_t size : {1, 4096, 9000, 1 << 20})
+        EXPECT_EQ(file->read_device(offset, size, DiskPriority::scrub)->view(), text.substr(offset, size));
+    }
+    EXPECT_TRUE(file->read_device(50'000, 1, DiskPriority::scrub)->empty());
+  });
+}
+
 TEST_P(DiskTest, NamesAreListedRenamedAndRemoved) {
   run_with_disk([](Loop&, Disk& disk) {
     for (const char* name : {"a/1", "a/2", "a.txt", "b/3"}) ASSERT_TRUE(disk.open_file(name));

@@ -23,6 +23,8 @@ constexpr size_t kLargestReadInSpareTime = 256 << 10;
 constexpr size_t kLongestAdvice = 256 << 10;
 // Linux caches a file in pieces of up to this size, and drops only whole ones.
 constexpr uint64_t kLargestFolio = 2 << 20;
+// A direct read is of whole blocks, into memory that is aligned alike.
+constexpr size_t kBlock = 4096;
 
 using FileId = std::tuple<uint32_t, uint32_t, uint64_t>;
 
@@ -78,8 +80,10 @@ class LinuxFile final : public DiskFile {
     size = std::min(size, size_ - std::min(offset, size_));
     if (size == 0) return Bytes();
     DiskQueue::Turn turn;
-    if (priority != DiskPriority::log && !residency_.has(file_.get(), offset, size))
+    if (priority != DiskPriority::log && !residency_.has(file_.get(), offset, size)) {
+      if (priority == DiskPriority::scrub) return read_device(offset, size, priority);
       turn = WICK_TRY(queue_->enter(priority, size));
+    }
     const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
     const iovec whole{buffer.get(), size};
     bool cached = false;
@@ -94,6 +98,19 @@ class LinuxFile final : public DiskFile {
     }
     if (!cached) size = WICK_TRY(offloaded(loop_, [&] { return read_fully(offset, {buffer.get(), size}); }));
     return Bytes(buffer, {buffer.get(), size});
+  }
+
+  Result<Bytes> read_device(uint64_t offset, size_t size, DiskPriority priority) override {
+    size = std::min(size, size_ - std::min(offset, size_));
+    if (size == 0) return Bytes();
+    const DiskQueue::Turn turn = WICK_TRY(queue_->enter(priority, size));
+    const size_t before = offset % kBlock;
+    const size_t blocks = (before + size + kBlock - 1) / kBlock * kBlock;
+    const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(blocks + kBlock);
+    char* const start = buffer.get() + kBlock - reinterpret_cast<uintptr_t>(buffer.get()) % kBlock;
+    const size_t count =
+        WICK_TRY(offloaded(loop_, [&] { return read_directly(offset - before, {start, blocks}); }));
+    return Bytes(buffer, {start + before, std::min(size, count - std::min(count, before))});
   }
 
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
@@ -132,9 +149,7 @@ class LinuxFile final : public DiskFile {
   }
 
   void uncache(uint64_t offset, uint64_t size) override {
-    const uint64_t first = offset / kLargestFolio * kLargestFolio;
-    const uint64_t end = (offset + size) / kLargestFolio * kLargestFolio + kLargestFolio;
-    loop_.offload([&] { posix_fadvise(file_.get(), first, end - first, POSIX_FADV_DONTNEED); });
+    loop_.offload([&] { uncache_now(offset, size); });
   }
 
   Result<bool> has_its_name() override {
@@ -165,6 +180,24 @@ class LinuxFile final : public DiskFile {
       done += count;
     }
     return done;
+  }
+
+  void uncache_now(uint64_t offset, uint64_t size) const {
+    const uint64_t first = offset / kLargestFolio * kLargestFolio;
+    const uint64_t end = (offset + size) / kLargestFolio * kLargestFolio + kLargestFolio;
+    posix_fadvise(file_.get(), first, end - first, POSIX_FADV_DONTNEED);
+  }
+
+  // A direct read may fail for reasons that say nothing of the device, such as a file system that has no such
+  // reads. So an ordinary read of dropped pages has the last word.
+  Result<size_t> read_directly(uint64_t offset, std::span<char> out) const {
+    const std::string same_file = "/proc/self/fd/" + std::to_string(file_.get());
+    const Descriptor direct(open(same_file.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+    const ssize_t count = direct ? pread(direct.get(), out.data(), out.size(), offset) : -1;
+    if (count >= 0 && (count == std::ssize(out) || lseek(direct.get(), 0, SEEK_END) == off_t(offset + count)))
+      return count;
+    uncache_now(offset, out.size());
+    return read_fully(offset, out);
   }
 
   Result<void> write_fully(uint64_t offset, std::span<iovec> left) const {

@@ -66,6 +66,15 @@ void FileImage::uncache(uint64_t offset, uint64_t size) {
     put(page->first, std::string_view(page->second).substr(0, this->size() - page->first));
 }
 
+std::string FileImage::on_device(uint64_t offset, uint64_t size) const {
+  const uint64_t first = std::min(offset, this->size()) / kPage * kPage;
+  std::string pages = bytes_.substr(first, offset - first + size);
+  for (auto page = on_device_.lower_bound(first);
+       page != on_device_.end() && page->first < first + pages.size(); ++page)
+    page->second.copy(&pages[page->first - first], first + pages.size() - page->first);
+  return pages.erase(0, offset - first);
+}
+
 void FileImage::tear_unsynced(Random& random) {
   for (const Change& change : unsynced_ | std::views::reverse) {
     bytes_.resize(change.old_size);

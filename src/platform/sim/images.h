@@ -32,6 +32,7 @@ class FileImage {
   // Spoils a byte on the device. Reads do not show that until its page has been dropped.
   void rot(uint64_t offset);
   void uncache(uint64_t offset, uint64_t size);
+  std::string on_device(uint64_t offset, uint64_t size) const;
 
  private:
   struct Change {

@@ -41,6 +41,13 @@ class MemoryDisk::OpenFile final : public DiskFile {
     return bytes;
   }
 
+  Result<Bytes> read_device(uint64_t offset, size_t count, DiskPriority /*priority*/) override {
+    WICK_TRY(disk_.require_working());
+    Bytes bytes(image_->on_device(offset, count));
+    disk_.take_time(kAccessTime + time_to_move(bytes.size()));
+    return bytes;
+  }
+
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool then_sync,
                      DiskPriority /*priority*/) override {
     WICK_TRY(disk_.require_working());

@@ -35,11 +35,16 @@ constexpr int kHurryFactor = 10;
 constexpr size_t kHurriedBlobs = 32;  // For all disks together.
 // A disk that has shown no damage for this long is left to the slow scrub.
 constexpr Duration kHurryFor = 5min;
+// The scrub after a start leaves its disk alone for this long for each read of a client, but slows down by no
+// more than the factor, since the operator is waiting for it.
+constexpr Duration kWayForARead = 500us;
+constexpr Duration kWayForASeek = 10ms;
+constexpr int kMostSlowedByReads = 5;
 constexpr Duration kLeastScrubRest = 20s;
 constexpr Duration kMostScrubRest = 24h;
 constexpr Duration kClosingNoticedWithin = 1min;
-// Linux's cache hides damage on the device, but emptying it slows the next reads.
-constexpr Duration kUncacheEvery = 24h;
+// Linux's cache hides damage on the device, so the hurried passes read past it, and one other this often.
+constexpr Duration kScrubDeviceEvery = 24h;
 
 }  // namespace
 
@@ -185,8 +190,16 @@ void Repairer::keep_pace(Shelf& shelf, Instant started, std::span<const Chunk> r
   for (const Chunk& chunk : read)
     pace += std::max(kScrubTimePerChunk, std::ssize(chunk.bytes) * kScrubTimePerByte);
   pace *= static_cast<int64_t>(std::min(holdings_.shelves().size(), kMostSharingAPace));
+  const auto reads = static_cast<int64_t>(shelf.client_reads.exchange(0));
   if (is_hurrying(shelf)) {
     pace /= kHurryFactor;
+    // It does not give way once it has found damage, or if it was asked for.
+    if (shelf.hurry_until != Instant::max() && shelf.served_request == last_request_) {
+      const Duration given = std::min(reads * (shelf.disk ? kWayForASeek : kWayForARead),
+                                      (kMostSlowedByReads - 1) * pace);
+      pace += given;
+      shelf.hurry_until += given;
+    }
   } else if (shelf.disk) {
     pace = std::max(pace, std::min(kLongestYield, kYieldFactor * (loop_.now() - started)));
   }
@@ -267,10 +280,9 @@ Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
   }
   const uint64_t opening = shelf.store.openings();
   if (std::exchange(shelf.hurried_opening, opening) != opening) shelf.hurry_until = loop_.now() + kHurryFor;
-  if (is_hurrying(shelf) || loop_.now() >= shelf.uncached_at + kUncacheEvery) {
-    WICK_TRY(shelf.store.access()).volumes().uncache();
-    shelf.uncached_at = loop_.now();
-  }
+  const Instant began = loop_.now();
+  const bool scrubs_device = is_hurrying(shelf) || began >= shelf.device_scrubbed_at + kScrubDeviceEvery;
+  WICK_TRY(shelf.store.access()).volumes().set_scrubs_device(scrubs_device);
   if (is_hurrying(shelf)) shelf.latecomers.emplace();
   const Finally stop_listing([&] { shelf.latecomers.reset(); });
   Pass pass{RecentChunks(loop_)};
@@ -281,6 +293,7 @@ Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
   WICK_TRY(access.volumes().check_names());
   if (access.volumes().are_outdated() || shelf.store.openings() != opening) return still_reading();
   shelf.scrubbed_opening = opening;
+  if (scrubs_device) shelf.device_scrubbed_at = began;
   return {};
 }
 

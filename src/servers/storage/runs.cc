@@ -16,10 +16,12 @@ std::vector<Hash> distinct_children(const Bytes& node) {
 }
 
 std::vector<Hash> sound_among(Loop& loop, std::span<const Chunk> chunks) {
+  std::vector<Bytes> all;
+  for (const Chunk& chunk : chunks) all.push_back(chunk.bytes);
   std::vector<Hash> sound;
   loop.offload([&] {
-    for (const Chunk& chunk : chunks) {
-      if (sha256(chunk.bytes.view()) == chunk.hash) sound.push_back(chunk.hash);
+    for (size_t index = 0; const Hash& hash : sha256_all(all)) {
+      if (hash == chunks[index++].hash) sound.push_back(hash);
     }
   });
   return sound;

@@ -53,6 +53,8 @@ Result<Bytes> at_location(Shelf& shelf, const BlobId& blob, const Hash& hash,
   std::optional<Location> tried;
   while (const std::optional<Location> location = WICK_TRY(locate_in(access.index(), blob, hash))) {
     if (location == tried) {
+      // Linux may still have the good bytes, and a read of those would take the damage for mended.
+      std::ignore = access.volumes().uncache(*location);
       shelf.shared_chunks.note_damage(*location);
       break;
     }
@@ -92,6 +94,7 @@ Result<std::optional<Location>> Shelf::locate(const BlobId& blob, const Hash& ha
 }
 
 Result<Bytes> Shelf::read(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part) {
+  if (priority == DiskPriority::read) ++client_reads;
   return at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) {
     const Extent stored = part.within({0, location.size});
     return volumes.read(

@@ -2,6 +2,7 @@
 // another, so one that goes takes only its own copies with it.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "client/files/extent.h"
@@ -65,7 +66,8 @@ struct Shelf {
   Instant hurry_until = kNever;
   Semaphore scrub_memory{loop, 8 * kChunksInARun};
   Instant scrubbed_until{};
-  Instant uncached_at{};
+  Instant device_scrubbed_at{};
+  std::atomic<uint64_t> client_reads = 0;  // Since the scrub last looked. Any loop may add to it.
   uint64_t scrubbed_opening = 0;
   uint64_t served_request = 0;
   // During a hurried scrub: the blobs that have been sealed since it began, and may have borrowed chunks.

@@ -300,7 +300,10 @@ Result<Bytes> Volumes::read(const Location& location, DiskPriority priority) {
   ++reads_;
   ++reads_total_;
   const Finally ended([&] { --reads_; });
-  Bytes bytes = WICK_TRY(WICK_TRY(file_of(location.volume))->read(location.offset, location.size, priority));
+  const std::shared_ptr<DiskFile> file = WICK_TRY(file_of(location.volume));
+  Bytes bytes = WICK_TRY(priority == DiskPriority::scrub && scrubs_device_
+                             ? file->read_device(location.offset, location.size, priority)
+                             : file->read(location.offset, location.size, priority));
   if (loop_.now() > started + kSlowRead) slow_read_ended_ = loop_.now();
   if (bytes.size() != location.size) return fail(Code::corrupt, "a volume has been cut short");
   return bytes;
@@ -320,12 +323,6 @@ bool Volumes::is_header_of(std::string_view header, const Location& location) co
 
 bool Volumes::has_queue() const {
   return reads_ >= kReadsInAQueue && loop_.now() < slow_read_ended_ + kQueueMovesWithin;
-}
-
-void Volumes::uncache() {
-  for (const auto& [volume, size] : std::map(sizes_)) {
-    if (const auto file = file_of(volume)) (*file)->uncache(0, size);
-  }
 }
 
 Result<void> Volumes::uncache(const Location& location) {

@@ -107,9 +107,9 @@ class Volumes {
   bool is_header_of(std::string_view header, const Location& location) const;
   // Whether many reads are waiting, and the disk is getting through them.
   bool has_queue() const;
-  // Makes the next reads come from the device, and not from Linux's cache.
-  void uncache();
-  // The same for one chunk. `corrupt` if no later start would find its volume.
+  // Whether a scrub's reads come from the device even where Linux has the pages.
+  void set_scrubs_device(bool does) { scrubs_device_ = does; }
+  // Makes the chunk's next read come from the device. `corrupt` if no later start would find its volume.
   Result<void> uncache(const Location& location);
   // Finds out whether somebody else has removed, replaced or put back any volume since `load`.
   Result<void> check_names();
@@ -170,6 +170,7 @@ class Volumes {
   VolumeIds ids_;
   Indexer indexer_;
   bool keeps_blobs_together_ = false;
+  bool scrubs_device_ = false;
   uint64_t volume_limit_ = 0;
   uint64_t stored_ = 0;
   size_t reads_ = 0;

@@ -53,6 +53,11 @@ class WatchedDisk::File final : public DiskFile {
     return disk_.call([=, file = file_] { return file->read(offset, size, priority); });
   }
 
+  Result<Bytes> read_device(uint64_t offset, size_t size, DiskPriority priority) override {
+    if (disk_.calls_.size() >= kMostCallsOfASuspect && disk_.is_suspect()) return out_of_use();
+    return disk_.call([=, file = file_] { return file->read_device(offset, size, priority); });
+  }
+
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
                      DiskPriority priority) override {
     const Instant started = disk_.loop_.now();
