@@ -98,9 +98,9 @@ size_t DiskRack::fullest() {
 std::map<std::string, std::string> DiskRack::contents(size_t number) {
   std::map<std::string, std::string> files;
   cluster_.on(server_, [&](Client&) {
-    for (const std::string folder : {"", "volumes/"}) {
+    for (const std::string folder : {"", "volumes/", "leaves-1/"}) {
       for (const std::string& name : must(disk(number).list(folder))) {
-        if (name != "volumes")
+        if (name != "volumes" && name != "leaves-1")
           files[folder + name] = must(must(disk(number).open_file(folder + name))->read(0, SIZE_MAX)).view();
       }
     }

@@ -34,7 +34,7 @@ TEST(Parts, ATileBringsOnlyItsLeavesAndOnlyOnce) {
     }
     Fresh other(cluster);
     EXPECT_TRUE(reads_part(other, saved, 30 * kChunk + 2 * kTile, kTile));
-    EXPECT_EQ(cluster.world().total("file_chunks_vouched_total"), 4);
+    EXPECT_EQ(cluster.world().total("file_chunks_vouched_total"), 0);
   });
 }
 

@@ -39,11 +39,17 @@ ChunkStore::ChunkStore(Loop& loop, Disk& disk, Disk& index_disk, std::string ind
                [this](VolumeId volume, uint64_t end, std::span<const Record> records) {
                  for (const Record& record : records)
                    unflushed_bytes_ += kRecordHeaderSize + record.location.size;
+                 leaves_.store_soon(records);
                  return index_->add(volume, end, records);
                }),
+      leaves_(loop, disk, keys, volumes_,
+              [this](uint64_t bytes) { return take_room(bytes, Need::ordinary) && !nearly_full(); }),
       threads_(loop) {
   // Only the disk with the index is taken to be flash.
-  if (&disk != &index_disk) volumes_.keep_blobs_together();
+  if (&disk != &index_disk) {
+    volumes_.keep_blobs_together();
+    leaves_.read_widely();
+  }
   threads_.spawn([this] { keep_open(); });
 }
 
@@ -52,6 +58,7 @@ void ChunkStore::close() {
   open_ = false;
   changed_.notify_all();
   threads_.join();
+  leaves_.close();
   volumes_.close_files();
 }
 
@@ -113,6 +120,7 @@ Result<void> ChunkStore::open() {
   loaded_ = room ? volumes_.load(volume_limit_of(room->total)) : fail(room.error());
   // Only the index can be rebuilt, so a volume's error must not be mistaken for damage to the index.
   if (!loaded_) return fail(Code::io, loaded_.error().message);
+  leaves_.tidy();
   return outlast_failure(loop_, index_disk_, always, [this] { return open_index(); });
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "servers/storage/chunk_index.h"
+#include "servers/storage/leaf_files.h"
 
 namespace wick::files {
 
@@ -32,6 +33,7 @@ class ChunkStore {
 
     ChunkIndex& index() const { return *chunk_store_->index_; }
     Volumes& volumes() const { return chunk_store_->volumes_; }
+    LeafFiles& leaves() const { return chunk_store_->leaves_; }
 
    private:
     friend class ChunkStore;
@@ -133,6 +135,7 @@ class ChunkStore {
 
   Signal changed_;
   Volumes volumes_;
+  LeafFiles leaves_;
   Threads threads_;
 };
 

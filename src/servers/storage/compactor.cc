@@ -89,6 +89,7 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings, Shelf& shelf) {
     ++loop.counter("file_volumes_compacted_total");
     ++removed;
   }
+  if (removed > 0) access.leaves().tidy();
   return removed;
 }
 

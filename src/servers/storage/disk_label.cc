@@ -5,7 +5,7 @@
 #include "platform/encoding.h"
 #include "servers/storage/disk_witness.h"
 #include "servers/storage/records.pb.h"
-#include "servers/storage/volumes.h"
+#include "servers/storage/leaf_files.h"
 
 namespace wick::files {
 namespace {
@@ -65,7 +65,8 @@ Result<void> label_disk(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerI
   if (known.error().code != Code::not_found && known.error().code != Code::corrupt)
     return fail(known.error());
   for (const std::string& name : WICK_TRY(disk.list(""))) {
-    if (name != kLabelName && name != kProgressName && name != kVolumeFolder && name != "lost+found")
+    if (name != kLabelName && name != kProgressName && name != kVolumeFolder && name != kLeafFolder &&
+        name != "lost+found")
       return fail(Code::denied, fmt::format("it is not empty: it has '{}'", name));
   }
   WICK_TRY(require_own_volumes(disk, keys, server));

@@ -467,6 +467,12 @@ Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash, Disk
   });
 }
 
+Result<Bytes> Holdings::leaf_hashes(const BlobId& blob, const Hash& hash, LeafSource source) {
+  return search(blob, [&](Shelf& shelf) {
+    return unless_recovering(shelf, [&] { return shelf.leaf_hashes(blob, hash, source); });
+  });
+}
+
 Result<void> Holdings::confirm(const BlobId& blob, const Hash& hash) {
   return search(blob, [&](Shelf& shelf) {
     return unless_recovering(shelf, [&] { return shelf.confirm(blob, hash); });

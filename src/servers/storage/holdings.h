@@ -60,6 +60,8 @@ class Holdings {
                      Extent part = Extent::of_chunk(0));
   Result<Bytes> read_verified(const BlobId& blob, const Hash& hash,
                               DiskPriority priority = DiskPriority::read);
+  // As `Shelf::leaf_hashes`.
+  Result<Bytes> leaf_hashes(const BlobId& blob, const Hash& hash, LeafSource source);
   // As `Shelf::confirm`.
   Result<void> confirm(const BlobId& blob, const Hash& hash);
   // Whether it is confirmed by a shelf that is open now.

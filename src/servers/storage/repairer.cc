@@ -241,11 +241,15 @@ Result<void> Repairer::verify(Shelf& shelf, Pass& pass, const BlobSummary& blob)
     for (const Hash& hash : hashes) {
       if (std::ranges::count(sound, hash) == 0) WICK_TRY(read_one(hash));
     }
-    // A chunk that has been mended meanwhile was read somewhere else.
+    std::vector<LeafFiles::Placed> placed;
     for (size_t index = 0; index < hashes.size(); ++index) {
-      if (WICK_TRY(shelf.locate(blob.id, hashes[index])) == locations[index])
-        pass.sound.insert(locations[index]);
+      // A chunk that has been mended meanwhile was read somewhere else.
+      if (WICK_TRY(shelf.locate(blob.id, hashes[index])) != locations[index]) continue;
+      pass.sound.insert(locations[index]);
+      const auto chunk = std::ranges::find(run, hashes[index], &Chunk::hash);
+      if (std::ranges::count(sound, hashes[index]) > 0) placed.push_back({locations[index], *chunk});
     }
+    WICK_TRY(shelf.store.access()).leaves().store_missing(std::move(placed));
     return {};
   };
   return visit_runs(loop_, blob.size, WICK_TRY(read_one(blob.root)), 1, read_one, verify_run);

@@ -1,5 +1,7 @@
 #include "servers/storage/shelf.h"
 
+#include "client/files/leaf_hashes.h"
+
 namespace wick::files {
 namespace {
 
@@ -112,6 +114,19 @@ Result<Bytes> Shelf::read_verified(const BlobId& blob, const Hash& hash, DiskPri
   // Whatever spoilt this record may have spoilt others since they were confirmed.
   if (!read && read.error().code == Code::corrupt) confirmed = {};
   return read;
+}
+
+Result<Bytes> Shelf::leaf_hashes(const BlobId& blob, const Hash& hash, LeafSource source) {
+  const ChunkStore::Access access = WICK_TRY(store.access());
+  const std::optional<Location> location = WICK_TRY(locate_in(access.index(), blob, hash));
+  if (!location) return lacking();
+  std::optional<Bytes> stored = access.leaves().find(*location, hash);
+  if (stored && source != LeafSource::chunk && !shared_chunks.is_damaged(*location)) return *stored;
+  if (source == LeafSource::stored) return Bytes();
+  const Bytes hashes = leaf_hashes_of(WICK_TRY(read_verified(blob, hash, DiskPriority::read)));
+  ++loop.counter("file_chunks_vouched_total");
+  if (!stored || stored->view() != hashes.view()) access.leaves().store_soon(*location, hash, hashes);
+  return hashes;
 }
 
 Result<void> Shelf::confirm(const BlobId& blob, const Hash& hash) {

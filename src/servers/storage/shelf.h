@@ -16,6 +16,9 @@ inline std::unexpected<Error> lacking() {
   return fail(Code::corrupt, "no server that can be reached has a good copy of the file");
 }
 
+// Where the hashes of a chunk's leaves are to come from.
+enum class LeafSource : uint8_t { stored, stored_if_any, chunk };
+
 struct Shelf {
   // With no `disk`, the volumes are in the server's own folder, beside the index.
   Shelf(Loop& loop, std::shared_ptr<WatchedDisk> disk, Disk& own_folder, std::string index_name,
@@ -36,6 +39,8 @@ struct Shelf {
   Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority,
                      Extent part = Extent::of_chunk(0));
   Result<Bytes> read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority);
+  // If they are computed, the chunk is verified, and they are stored. Empty if the source has none.
+  Result<Bytes> leaf_hashes(const BlobId& blob, const Hash& hash, LeafSource source);
   // `corrupt` unless the device itself has the chunk, or had it a moment ago. Another copy may be given up
   // on the strength of this, but never of a read, which Linux's cache may have answered.
   Result<void> confirm(const BlobId& blob, const Hash& hash);

@@ -255,13 +255,12 @@ Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
 
 Result<Bytes> Storage::read_chunk(const ChunkId& chunk, const proto::ReadRequest& request) {
   const auto& [blob, hash] = chunk;
-  if (request.complaint()) leaf_hashes_.forget(blob, hash);
+  if (request.complaint()) {
+    std::ignore = reporting_damage(blob, [&] { return leaf_hashes_.recheck(blob, hash); });
+    return Bytes();
+  }
   const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves());
-  Result<Bytes> bytes = reporting_damage(blob, [&] {
-    return request.complaint() ? holdings_.read_verified(blob, hash)
-                               : holdings_.read(blob, hash, DiskPriority::read, part);
-  });
-  return request.complaint() ? Bytes() : bytes;
+  return reporting_damage(blob, [&] { return holdings_.read(blob, hash, DiskPriority::read, part); });
 }
 
 Result<LeafHashCache::Vouched> Storage::vouch_for(const ChunkId& chunk) {

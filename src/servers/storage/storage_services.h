@@ -53,7 +53,7 @@ class Storage : public proto::StorageService {
   Repairer& repairer_;
   BlobOwners owners_;
   Tracker tracker_;
-  LeafHashCache leaf_hashes_{context_.loop(), holdings_};
+  LeafHashCache leaf_hashes_{holdings_};
   Semaphore readers_;
   size_t bytes_since_yield_ = 0;
 };
