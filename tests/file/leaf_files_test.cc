@@ -102,7 +102,7 @@ TEST_F(StoredLeaves, ThoseOfAnotherChunkAreNotUsed) {
 TEST_F(StoredLeaves, WrongOnesThatPassAreReplacedAtAReadersComplaint) {
   run([&] {
     const files::LeafSeal seal(all_.cluster.keys());
-    const size_t server = std::stoul(holders_of(all_.cluster, all_.saved[0].file).front().substr(1));
+    const size_t server = must(files::OpenFile::from(all_.saved[0].file)).content.places[0] - 1;
     const auto right_slots = [&](bool spoils) {
       size_t count = 0;
       change(server, [&](std::string& bytes) {
@@ -112,7 +112,8 @@ TEST_F(StoredLeaves, WrongOnesThatPassAreReplacedAtAReadersComplaint) {
           if (at == std::string::npos) continue;
           ++count;
           const std::string wrong(files::kLeafHashesSize, 'x');
-          if (spoils) bytes.replace(at, files::kLeafSlotSize, seal.slot_for(files::sha256(data.view()), wrong));
+          if (spoils)
+            bytes.replace(at, files::kLeafSlotSize, seal.slot_for(files::sha256(data.view()), wrong));
         }
       });
       return count;

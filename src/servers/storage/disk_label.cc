@@ -4,8 +4,8 @@
 
 #include "platform/encoding.h"
 #include "servers/storage/disk_witness.h"
-#include "servers/storage/records.pb.h"
 #include "servers/storage/leaf_files.h"
+#include "servers/storage/records.pb.h"
 
 namespace wick::files {
 namespace {

@@ -43,7 +43,13 @@ std::optional<Bytes> LeafSeal::open(const Hash& chunk, const Bytes& slot) const 
 
 LeafFiles::LeafFiles(Loop& loop, Disk& disk, const ClusterKeys& keys, const Volumes& volumes,
                      std::function<bool(uint64_t)> has_room)
-    : loop_(loop), disk_(disk), seal_(keys), volumes_(volumes), has_room_(std::move(has_room)), storing_(loop), writing_(loop) {}
+    : loop_(loop),
+      disk_(disk),
+      seal_(keys),
+      volumes_(volumes),
+      has_room_(std::move(has_room)),
+      storing_(loop),
+      writing_(loop) {}
 
 void LeafFiles::tidy() {
   open_.clear();
@@ -118,8 +124,8 @@ void LeafFiles::store_missing(std::vector<Placed> chunks) {
     const auto end = std::find_if(first, chunks.end(),
                                   [&](const Placed& placed) { return placed.location.volume != volume; });
     const uint64_t start = *leaf_slot_of(first->location);
-    const Bytes slots = read(volume, start, *leaf_slot_of((end - 1)->location) + kLeafSlotSize - start,
-                             DiskPriority::repair);
+    const Bytes slots =
+        read(volume, start, *leaf_slot_of((end - 1)->location) + kLeafSlotSize - start, DiskPriority::repair);
     for (; first != end; ++first) {
       if (!seal_.open(first->chunk.hash, slots.slice(*leaf_slot_of(first->location) - start, kLeafSlotSize)))
         missing.push_back(*first);

@@ -32,7 +32,8 @@ Result<LeafHashCache::Vouched> LeafHashCache::get(const BlobId& blob, const Hash
   return *WICK_TRY(find({blob, chunk}, LeafSource::stored_if_any));
 }
 
-Result<std::optional<LeafHashCache::Vouched>> LeafHashCache::get_stored(const BlobId& blob, const Hash& chunk) {
+Result<std::optional<LeafHashCache::Vouched>> LeafHashCache::get_stored(const BlobId& blob,
+                                                                        const Hash& chunk) {
   return find({blob, chunk}, LeafSource::stored);
 }
 

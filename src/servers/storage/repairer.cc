@@ -195,8 +195,8 @@ void Repairer::keep_pace(Shelf& shelf, Instant started, std::span<const Chunk> r
     pace /= kHurryFactor;
     // It does not give way once it has found damage, or if it was asked for.
     if (shelf.hurry_until != Instant::max() && shelf.served_request == last_request_) {
-      const Duration given = std::min(reads * (shelf.disk ? kWayForASeek : kWayForARead),
-                                      (kMostSlowedByReads - 1) * pace);
+      const Duration given =
+          std::min(reads * (shelf.disk ? kWayForASeek : kWayForARead), (kMostSlowedByReads - 1) * pace);
       pace += given;
       shelf.hurry_until += given;
     }

@@ -123,7 +123,7 @@ Result<Bytes> Shelf::leaf_hashes(const BlobId& blob, const Hash& hash, LeafSourc
   std::optional<Bytes> stored = access.leaves().find(*location, hash);
   if (stored && source != LeafSource::chunk && !shared_chunks.is_damaged(*location)) return *stored;
   if (source == LeafSource::stored) return Bytes();
-  const Bytes hashes = leaf_hashes_of(WICK_TRY(read_verified(blob, hash, DiskPriority::read)));
+  Bytes hashes = leaf_hashes_of(WICK_TRY(read_verified(blob, hash, DiskPriority::read)));
   ++loop.counter("file_chunks_vouched_total");
   if (!stored || stored->view() != hashes.view()) access.leaves().store_soon(*location, hash, hashes);
   return hashes;
