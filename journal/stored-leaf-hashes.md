@@ -17,7 +17,8 @@ Only the last was built.
 | **A file for each volume, in a folder of its own** (chosen) | One mechanism for saves, scrubs and first reads. No sync, and no change to any format that 0.4.0 reads | A second read, which on a hard disk is a seek. So there it takes the 32 slots around it |
 
 The checksum covers the chunk's hash and not its place. So no crash, compaction by an earlier release or disk from the past can make a slot wrong that passes.
-Only bad memory can, and a reader's complaint replaces that slot.
+Only bad memory can, and a reader's complaint replaces that slot. The test that plants such a slot found an older bug: the reader kept the first holder's hashes
+although its bytes had failed them, and so called every copy damaged.
 
 A holder now sends a part without having verified its chunk. It did that before for every part but the first, and the reader's check and complaint are unchanged.
 

@@ -10,7 +10,8 @@ Duration time_to_check(size_t readers) {
   Racked all(1, 3, 4);
   all.cluster.run([&] {
     const Saved saved = save(all.cluster.client(), 1, 200 * kChunk);
-    const std::string holder = "s" + std::to_string(must(files::OpenFile::from(saved.file)).content.places[0] - 1);
+    const std::string holder =
+        "s" + std::to_string(must(files::OpenFile::from(saved.file)).content.places[0] - 1);
     ASSERT_TRUE(gets_third_copies(all.cluster));
     Loop& loop = all.cluster.loop();
     all.cluster.kill(holder);

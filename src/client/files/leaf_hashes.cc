@@ -22,11 +22,12 @@ void PartProof::trust(std::string_view digest) {
 }
 
 bool PartProof::admits(const Hash& chunk, size_t first_leaf, const Bytes& bytes, std::string_view offered) {
-  if (hashes_.empty()) {
-    if (leaf_digest_of(chunk, offered) != digest_) return false;
-    hashes_ = Bytes(std::string(offered));
-  }
-  return hashes_.slice(first_leaf * sizeof(Hash)).view().starts_with(leaf_hashes_of(bytes).view());
+  if (hashes_.empty() && leaf_digest_of(chunk, offered) != digest_) return false;
+  Bytes hashes = hashes_.empty() ? Bytes(std::string(offered)) : hashes_;
+  // The fault may be in the hashes, and then they must not condemn the next holder's bytes.
+  if (!hashes.slice(first_leaf * sizeof(Hash)).view().starts_with(leaf_hashes_of(bytes).view())) return false;
+  hashes_ = std::move(hashes);
+  return true;
 }
 
 }  // namespace wick::files
