@@ -40,6 +40,10 @@ def end_of(frame: Record) -> float:
     return float(frame.get("read", frame["returned"]))
 
 
+def bytes_read(frame: Record) -> int:
+    return int(sum(frame.get("bytes_by_second", {}).values()))
+
+
 @dataclass
 class Span:
     """What one machine did between two of its samples, for each second."""

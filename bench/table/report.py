@@ -11,7 +11,7 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any
 
-from figures import Record, Run, Span, added, end_of, percentile
+from figures import Record, Run, Span, added, bytes_read, end_of, percentile
 
 ROLES = ("server", "processor", "workstation")
 PERCENTS = (50, 90, 99, 100)
@@ -85,8 +85,8 @@ def limits(run: Run) -> None:
     link, sync = percentile(links, 50), percentile(run.probed("server", "sync"), 50)
     rest = 3 * IMAGE_BYTES / link + 7 * percentile(run.probed("processor", "round trip"), 50) + 3 * sync
     local = percentile(run.probed("processor", "local frame"), 50)
-    done = sum(added(frame.get("bytes_by_second", {}) for frame in run.frames).values())
-    took = max(end_of(frame) for frame in run.frames) - run.start
+    done = sum(map(bytes_read, run.frames))
+    took = max(frame.get("read", math.inf) for frame in run.frames) - run.start
     last_launch = run.frames[-1]["due"] - run.start
     table(["Seconds", "Measured", "Limit", "The limit is"], [
         ["A frame's overhead, p50", percentile(map(run.overhead, run.frames), 50),
@@ -153,6 +153,11 @@ def machines(run: Run) -> None:
                          / run.hardware[machine["index"]]["bytes in"], share),
                      row("packets a second", lambda _, span: span.totals[f"{device} packets {way}"])]
         rows.append(row(f"{device} dropped a second", lambda _, span: span.totals[f"{device} dropped out"]))
+    if done := sum(map(bytes_read, run.frames)):
+        seconds = max(map(end_of, run.frames)) - run.start
+        rows.append(["The nodes' core-seconds for each GB of tiles, in the whole run", *(
+            text(sum(Span.of(each, run.start, run.start + seconds).programs.get("nodes", 0)
+                     for each in run.of_role(role)) * seconds / done * 1e9) for role in ROLES)])
     rows += [row("Dropped by full sockets", lambda _, span: span.totals["sockets full"]),
              row("Disk busy", lambda _, span: span.totals["disk busy"], share),
              *(row(f"{name} MB/s", lambda _, span: span.totals[name] / 1e6)
@@ -164,9 +169,11 @@ def waits(run: Run) -> None:
     threads: Counter[str] = Counter()
     for frame in run.frames:
         threads.update(frame.get("threads", {}))
-    print("\nThe frames' threads ran for {} of their time, and waited for a core for {}. Opening took {}. "
-          "For the rest they waited for tiles.".format(
-              *(share(threads[state], threads["all"]) for state in ("running", "runnable", "opening"))))
+    if threads:
+        running, runnable, opening = (threads[state] / threads["all"]
+                                      for state in ("running", "runnable", "opening"))
+        print(f"\nThe frames' threads ran for {running:.1%} of their time, and waited for a core for "
+              f"{runnable:.1%}. Opening took {opening:.1%}. For the rest they waited for tiles.")
     columns = []
     for attempts in (run.short_attempts, [frame["attempt"] for frame in run.frames if frame["attempt"]]):
         spent: Counter[str] = Counter()
@@ -182,7 +189,8 @@ def waits(run: Run) -> None:
 def the_last(run: Run) -> None:
     """The slowest frames beside the others. The row in which they differ says why they were last."""
     ran = [frame for frame in run.frames if "began" in frame and frame["machine"]]
-    ran.sort(key=lambda frame: end_of(frame) - float(frame["due"]))
+    # An unfinished frame is ranked by the time that it would have taken at its pace.
+    ran.sort(key=lambda frame: (end_of(frame) - float(frame["due"])) / max(1, bytes_read(frame)))
     spans = {frame["name"]: Span.of(run.machines[frame["machine"]], frame["began"], frame["shaded"])
              for frame in ran}
 
@@ -195,6 +203,7 @@ def the_last(run: Run) -> None:
         "Launched at, s": lambda frame: frame["due"] - run.start,
         "Queued, s": lambda frame: frame["began"] - frame["due"],
         "Tiles, s": lambda frame: frame["shaded"] - frame["began"],
+        "Read, MB": lambda frame: bytes_read(frame) / 1e6,
         "After the tiles, s": lambda frame: end_of(frame) - frame["shaded"],
         "Its median tile, ms": lambda frame: percentile(added([frame["tiles"]], 1e-3), 50),
         "Its slowest tile, ms": lambda frame: max(added([frame["tiles"]], 1e-3), default=0),
@@ -224,7 +233,7 @@ def timeline(run: Run, step: int) -> None:
             sum(frame.get("began", math.inf) <= at + step < frame.get("shaded", 0) for frame in run.frames),
             sum(frame["due"] <= at + step < frame.get("began", frame["returned"]) for frame in run.frames),
             percentile((run.overhead(frame) for frame in run.frames if at <= frame["due"] < at + step), 50),
-            percentile((float(max(each)) for each in calls if each), 50)])
+            percentile((float(max(each)) for each in calls if any(each)), 50)])
     table(["From, s", "Tiles, GB/s", "Frames running", "Queued", "Overhead of those launched, p50 s",
            "The median machine's longest call, ms"], rows)
 

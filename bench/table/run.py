@@ -176,7 +176,7 @@ def main() -> None:
     measuring.add_argument("name", help="of this run, which no earlier one on the cluster has had")
     measuring.add_argument("--seconds", type=int, default=60, help="for which jobs and calls keep starting")
     measuring.add_argument("--patience", type=int, default=60, help="more seconds, before frames are ended")
-    measuring.add_argument("--lead", type=int, default=30, help="seconds for preparing the short jobs")
+    measuring.add_argument("--lead", type=int, default=70, help="seconds for preparing the short jobs")
     measuring.add_argument("--times", type=float, default=1, help="multiplies the peak's rates")
     measuring.add_argument("--frames-times", type=float, help="multiplies the frames' rate instead of that")
     measuring.add_argument("--wave", type=int, default=0, help="only this many frames of one shot, at once")
