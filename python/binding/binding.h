@@ -105,6 +105,7 @@ Duration duration_from(double seconds);
 
 void bind_capabilities(py::module_& module, ConnectionClass& connection);
 void bind_names(py::module_& module, ConnectionClass& connection);
+void bind_snapshots(py::module_& module, ConnectionClass& connection);
 void bind_batches(ConnectionClass& connection);
 void bind_files(py::module_& module, ConnectionClass& connection);
 void bind_jobs(py::module_& module, ConnectionClass& connection);

@@ -53,6 +53,7 @@ PYBIND11_MODULE(_wick, module) {
 
   bind_capabilities(module, connection);
   bind_names(module, connection);
+  bind_snapshots(module, connection);
   bind_batches(connection);
   bind_files(module, connection);
   bind_jobs(module, connection);

@@ -183,6 +183,7 @@ class IndexReader {
     rely_on(directory.group);
     ++depth_;
     const Kind kind = look(directory, name);
+    if (kind == Kind::absent && name == kShelfName) return Kind::unknown;
     // The mount describes a link's symlink itself.
     if (kind == Kind::link) return keeps_symlink ? Kind::unknown : enter_link(directory, name);
     if (const std::string_view link = link_name_in(name); kind == Kind::absent && !link.empty())

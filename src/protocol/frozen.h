@@ -6,14 +6,10 @@
 // its snapshots.
 #pragma once
 
-#include <string_view>
-
 #include "protocol/cluster.h"
+#include "protocol/hidden_names.h"
 
 namespace wick {
-
-// The shelf has this name while it is not empty, but is never listed. A stored name wins.
-inline constexpr std::string_view kShelfName = ".snapshots";
 
 constexpr uint16_t slot_of_cut(uint64_t id) { return static_cast<uint16_t>(id % UINT16_MAX + 1); }
 

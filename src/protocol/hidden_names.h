@@ -10,6 +10,10 @@ namespace wick {
 
 inline constexpr std::string_view kHiddenPrefix = ".wick-link.";
 
+// A directory's snapshots are listed under this name while it has any. It too is never listed, and a stored
+// one wins.
+inline constexpr std::string_view kShelfName = ".snapshots";
+
 // The name of the link that this would stand for. Empty if it has another form.
 constexpr std::string_view link_name_in(std::string_view name) {
   if (!name.starts_with(kHiddenPrefix)) return {};

@@ -10,6 +10,7 @@
 #include "directory/name_space.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/peers.wick.h"
+#include "wick/snapshots.h"
 
 namespace wick::test {
 namespace {
@@ -79,6 +80,24 @@ TEST(Growth, NewGroupsKeepNamesAndFilesThroughAuditsAndAPowerCut) {
         expect_sound(cluster);
       },
       {.settings = {.retention = 1s}});
+}
+
+TEST(Growth, SnapshotsSpanTheGroupsThatThereWere) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    must(names.write(names.at("/old"), "old"));
+    must(Snapshots(names.client()).create(names.at("/"), "before"));
+    EXPECT_OK(grow_to(cluster.client(), 14));
+    const std::vector<std::string> paths = directories_in_new_groups(cluster, 14);
+    must(names.rename(names.at("/old"), names.at(paths[0] + "/moved")));
+    must(Snapshots(names.client()).create(names.at("/"), "after"));
+    must(names.remove_tree(names.at(paths[0])));
+    must(names.forget(names.at("/"), true));
+    cluster.loop().sleep_for(5min);
+    EXPECT_EQ(must(names.read(names.at("/.snapshots/after" + paths[0] + "/moved"))), "old");
+    must(Snapshots(names.client()).remove(names.at("/"), "after"));
+    cluster.loop().sleep_for(5min);
+    EXPECT_OK(names.info(names.get("/.snapshots/before/old").capability));
+  });
 }
 
 TEST(Growth, OnlyAnAdministratorAddsGroupsAndNoneIsTakenAway) {

@@ -48,6 +48,8 @@ TEST(OldCommands, ARevocationWritesTheBytesThatItDid) {
 
 // Commits each way in which a version can end, and describes the history that this leaves.
 std::vector<std::string> change_in_format(SimCluster& cluster, const Capability& folder, uint32_t format) {
+  // A new directory is held until its group has heard that it was made, and only a leader waits for that.
+  must(NameSpace(cluster.client()).info(folder));
   std::vector<std::string> records;
   const std::string leader = cluster.leader(group_holding(folder));
   cluster.on(leader, [&](Client&) {

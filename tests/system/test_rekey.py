@@ -51,6 +51,7 @@ class OnOneMachine(ClusterTest):
         ann = {"WICK_LOGIN": cluster.text("user", "add", "ann")}
         cluster.run("put", "-", "/own", input=b"hers", env=ann)
         cluster.run("cap", "revoke", "/a")
+        snapshot = cluster.json("snapshot", "create", "/", "before", env=ann)["capability"]
         stolen = {"WICK_LOGIN": shutil.copy(cluster.dir / "login.toml", cluster.scratch)}
         noted = cluster.text("cap", "show", "/a")
         cluster.run("ticket", "server", "thief", "thief.ticket")
@@ -64,6 +65,8 @@ class OnOneMachine(ClusterTest):
             self.assertEqual((told["users"], told["servers"], told["processors"], told["ticket"]),
                              (["ann"], [], [], None))
         check(self, cluster)
+        self.assertEqual(cluster.text("cat", "/users/ann/.snapshots/before/own"), "hers")
+        cluster.run("ls", snapshot, status=1)
         self.assertEqual(cluster.text("run", "--", "cat", "/wick/users/ann/own"), "hers")
 
         for login in (stolen, ann):

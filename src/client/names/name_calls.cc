@@ -5,6 +5,7 @@
 #include "client/leases/output_gate.h"
 #include "client/names/fences.h"
 #include "client/names/instance_fences.h"
+#include "client/names/shelves.h"
 #include "client/names/trails.h"
 #include "protocol/clock_forecast.h"
 #include "protocol/cluster.h"
@@ -120,8 +121,10 @@ Result<proto::DirectoryInfo> describe(const Client& client, const Capability& di
       .describe(directory, {}, {.deadline = client.deadline()});
 }
 
-Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names,
-                      Bytes* bytes) {
+namespace {
+
+Result<Entry> resolve_stored(const Client& client, const Capability& start,
+                             std::span<const std::string> names, Bytes* bytes) {
   for (Capability directory = start;; names = names.subspan(1)) {
     const bool last = names.size() == 1;
     auto answer =
@@ -131,6 +134,25 @@ Result<Entry> resolve(const Client& client, const Capability& start, std::span<c
     if (last) return std::move(**answer);
     WICK_TRY(require_directory(**answer));
     directory = (*answer)->capability;
+  }
+}
+
+}  // namespace
+
+Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names,
+                      Bytes* bytes) {
+  for (Capability directory = start;;) {
+    const auto before = static_cast<size_t>(std::ranges::find(names, kShelfName) - names.begin());
+    if (before == names.size()) return resolve_stored(client, directory, names, bytes);
+    directory = WICK_TRY(resolve_directory(client, directory, names.first(before)));
+    Result<Entry> entry = resolve_stored(client, directory, names.subspan(before, 1), nullptr);
+    if (!entry && entry.error().code == Code::not_found) {
+      if (auto shelf = WICK_TRY(open_shelf(client, directory))) entry = *std::move(shelf);
+    }
+    names = names.subspan(before + 1);
+    if (!entry || names.empty()) return entry;
+    WICK_TRY(require_directory(*entry));
+    directory = entry->capability;
   }
 }
 

@@ -162,6 +162,7 @@ Result<std::string> Coordinator::commit_relinking(const std::string& command, co
   DirectoryCommand::Relinking& relinking = *addition.mutable_relinking();
   *relinking.mutable_held() = changes;
   return transact(room_to_relink_, plan, parts, *relinking.mutable_decides(), {}, [&] {
+    names_.cuts().pause.wait();
     // Two serialised messages, one after the other, are read as one with the fields of both.
     return names_.group().commit(MachineId::directory, command + addition.SerializeAsString(), options);
   });

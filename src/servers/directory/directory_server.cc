@@ -12,6 +12,9 @@
 #include "servers/directory/peer_service.h"
 #include "servers/directory/records.schema.h"
 #include "servers/directory/search_service.h"
+#include "servers/directory/snapshots/cutter.h"
+#include "servers/directory/snapshots/release.h"
+#include "servers/directory/snapshots/snapshot_service.h"
 #include "servers/directory/space_service.h"
 #include "servers/directory/sweeper.h"
 
@@ -31,6 +34,8 @@ struct HostedGroup {
     group.add_service(space);
     group.add_service(mending);
     group.add_service(custody);
+    group.add_service(cutter);
+    group.add_service(snapshots);
     group.while_leading([this] { names.recalls().recall_contested(); });
     group.while_leading([this] { names.recalls().recall_forgotten(); });
     group.while_leading([this] { coordinator.settle_transactions(); });
@@ -38,6 +43,10 @@ struct HostedGroup {
     group.while_leading([this] { sweep(names); });
     group.while_leading([this] { fence_forgotten_movers(names); });
     group.while_leading([this] { search.keep_searches(); });
+    group.while_leading([this] { release_cuts(names); });
+    group.while_leading([this] { release_copies(names); });
+    group.while_leading([this] { snapshots.follow_schedules(); });
+    if (id == kFirstNameGroup) group.while_leading([this] { cutter.run_rounds(); });
   }
 
   NameGroup names;
@@ -51,6 +60,8 @@ struct HostedGroup {
   SpaceService space{names};
   MendingService mending{names, coordinator};
   CustodyService custody{names, coordinator};
+  Cutter cutter{names};
+  SnapshotService snapshots{names};
 };
 
 struct DirectoryServer : Hosted {

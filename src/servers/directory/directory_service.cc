@@ -153,7 +153,7 @@ Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& cal
     bytes += name.size() + entry.content().size();
     return reply.entries_size() < kPageEntries && bytes < kPageBytes;
   };
-  reply.set_more(!WICK_TRY(scan_entries(view, call.object(), directory, after, add)));
+  reply.set_more(!WICK_TRY(scan_entries(view, call.object(), directory, after, add, &names_.cuts().gaps)));
   return reply;
 }
 
@@ -168,6 +168,7 @@ Result<proto::ListReply> DirectoryService::list(Call& call, const proto::ListReq
 }
 
 Result<proto::AuditReply> DirectoryService::audit(Call& call, const proto::ListRequest& request) {
+  if (is_frozen(call.object())) return fail(Code::invalid, "a snapshot cannot be checked; check its tree");
   std::vector<stored::Entry> entries;
   auto reply = WICK_TRY(names_.read([&](View& view) -> Result<proto::AuditReply> {
     const auto directory = WICK_TRY(load_directory(view, call.object(), call.generation));

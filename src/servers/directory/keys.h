@@ -12,6 +12,13 @@
 
 namespace wick::directory::key {
 
+inline constexpr std::string_view kCuts = "C";
+inline constexpr std::string_view kKeptDirectories = "D";
+inline constexpr std::string_view kKeptEntries = "E";
+inline constexpr std::string_view kCutIds = "I";
+inline constexpr std::string_view kCutState = "N";
+inline constexpr std::string_view kShelves = "S";
+inline constexpr std::string_view kSchedules = "T";
 inline constexpr std::string_view kDoubtedLinks = "K";
 inline constexpr std::string_view kLinkSets = "L";
 inline constexpr std::string_view kCounters = "a";
@@ -59,6 +66,18 @@ inline std::string last_save(uint64_t object, uint64_t saver) {
 inline std::string history(uint64_t object, std::string_view name, uint64_t version) {
   return within(kHistory, object, name) + '\0' + big_endian(version);
 }
+
+inline std::string cut(uint16_t slot) { return std::string(kCuts) + big_endian(slot); }
+// These two end as the keys of the history do, with the id of a cut for the version.
+inline std::string kept_entry(uint64_t object, std::string_view name, uint64_t cut) {
+  return within(kKeptEntries, object, name) + '\0' + big_endian(cut);
+}
+inline std::string kept_directory(uint64_t object, uint64_t cut) {
+  return within(kKeptDirectories, object, big_endian(cut));
+}
+// With no name, the shelf's own record.
+inline std::string shelved(uint64_t object, std::string_view name) { return within(kShelves, object, name); }
+inline std::string schedule(uint64_t object) { return within(kSchedules, object); }
 
 inline std::string handover(uint64_t id) { return std::string(kHandovers) + big_endian(id); }
 

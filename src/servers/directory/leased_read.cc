@@ -71,7 +71,7 @@ Result<const Listing*> LeasedRead::page(const Opened& directory, const std::stri
     }
     return ++listing.count < limit && listing.entries.size() < kPageBytes;
   };
-  if (!WICK_TRY(scan_entries(view_, capability.object, record, after, add)))
+  if (!WICK_TRY(scan_entries(view_, capability.object, record, after, add, &names_.cuts().gaps)))
     listing.through = one.entries(0).name();
   cost_ += listing.count;
   names_.loop().counter("directory_entries_listed_total") += static_cast<int64_t>(listing.count);

@@ -5,6 +5,8 @@
 #include "servers/directory/keys.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/snapshots/cut_commands.h"
+#include "servers/directory/snapshots/keeper.h"
 #include "servers/directory/steps.h"
 #include "servers/directory/sweeper.h"
 #include "servers/directory/versions.h"
@@ -63,7 +65,8 @@ void Machine::reload(View& view) {
 
 Result<std::string> Machine::apply(Transaction& transaction, std::string_view bytes) {
   names_.link_changes().clear();
-  Result<std::string> result = execute(transaction, bytes);
+  Keeper keeper(names_, transaction);
+  Result<std::string> result = execute(keeper, bytes);
   names_.claims().end_command(result.has_value());
   return result;
 }
@@ -130,6 +133,7 @@ Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryC
     case DirectoryCommand::kChangeLock:
       return change_lock(names_.claims(), transaction, command.change_lock());
     case DirectoryCommand::kCut:
+      return apply_cut_command(names_, transaction, command.cut(), command.format());
     case DirectoryCommand::COMMAND_NOT_SET:
       panic("a directory command is empty");
   }

@@ -3,6 +3,7 @@
 #include "servers/directory/handovers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/snapshots/as_of.h"
 
 namespace wick::directory {
 namespace {
@@ -84,6 +85,9 @@ struct Page {
       add_entry(past.entry());
       // A name that may be put back stays counted until that is settled.
       if (past.kept()) add_if_linked(key, key::name_in_history(key), past.entry());
+    } else if (key.starts_with(key::kKeptEntries)) {
+      const auto kept = parse_record<stored::PastEntry>(value);
+      if (kind_of(kept.entry()) == EntryKind::file) add_entry(kept.entry());
     } else if (key.starts_with(key::kLinkSets) && key.size() > key::link_set(0).size()) {
       *mentions.add_members() = name_of(parse_record<stored::Link>(value));
     }
@@ -105,9 +109,12 @@ Result<proto::Mentions> list_mentions(NameGroup& names, View& view, const proto:
   Page page{names.id(), static_cast<GroupId>(cursor.group())};
   std::string& next = *page.mentions.mutable_next();
   const bool in_sets = cursor.from().starts_with(key::kLinkSets);
+  const bool in_copies = cursor.from().starts_with(key::kKeptEntries);
   size_t seen = 0;
   view.scan(cursor.from().empty() ? key::kParts : std::string_view(cursor.from()),
-            prefix_end(in_sets ? key::kLinkSets : key::kHistory),
+            prefix_end(in_sets     ? key::kLinkSets
+                       : in_copies ? key::kKeptEntries
+                                   : key::kHistory),
             [&](std::string_view key, std::string_view value) {
               if (seen++ < kPageSize) {
                 page.add(key, value);
@@ -116,6 +123,7 @@ Result<proto::Mentions> list_mentions(NameGroup& names, View& view, const proto:
               }
               return next.empty();
             });
+  if (next.empty() && !in_sets && !in_copies && has_had_cuts(view)) next = key::kKeptEntries;
   if (next.empty() && !in_sets && page.own == page.wanted) next = key::kLinkSets;
   // The listing is looked up only now, since the scan may have blocked.
   const auto found = names.searches().for_mending.find(page.wanted);

@@ -31,6 +31,8 @@ Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const Co
   if (command.perform().has_fence() || command.prepare().has_fence() ||
       !command.perform().instances().empty())
     WICK_TRY(catalogue_.await_fences(id()));
+  // A cut waits for decided transactions to end.
+  if (!command.has_cut() && !command.has_finish() && !command.has_forget()) cuts_.pause.wait();
   command.set_format(kFormat);
   if (!is_open(Gate::authors, group_.version())) fit_to_format_4(command);
   command.set_is_after_recovery(context_.replicas.era() != 0);
@@ -177,6 +179,9 @@ Result<proto::Inspection> NameGroup::inspect(const Capability& capability, Right
   if (kind == ObjectKind::file && !name.empty()) {
     return fail(Code::not_directory, "the capability is not for a directory");
   }
+  if (is_frozen(capability.object))
+    return fail(Code::denied,
+                "a snapshot's directories can be neither changed nor linked: `wick seal` copies one");
   WICK_TRY(require_rights(capability, needed));
   return found;
 }

@@ -17,6 +17,7 @@
 #include "servers/directory/peers.wick.h"
 #include "servers/directory/records.pb.h"
 #include "servers/directory/searches.h"
+#include "servers/directory/snapshots/memory.h"
 
 namespace wick::directory {
 
@@ -44,6 +45,7 @@ class NameGroup {
   Recalls& recalls() { return recalls_; }
   Courtesies& courtesies() { return courtesies_; }
   FreshOutputs& fresh_outputs() { return fresh_outputs_; }
+  CutMemory& cuts() { return cuts_; }
   Searches& searches() { return searches_; }
   // For the machine: the hard links that the present command has moved or ended, in order.
   std::vector<stored::Link>& link_changes() { return link_changes_; }
@@ -161,6 +163,7 @@ class NameGroup {
   std::vector<stored::Link> link_changes_;
   Courtesies courtesies_{loop()};
   FreshOutputs fresh_outputs_{loop()};
+  CutMemory cuts_{loop()};
   std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};
 };

@@ -4,6 +4,7 @@
 
 #include "servers/directory/keys.h"
 #include "servers/directory/name_group.h"
+#include "servers/directory/snapshots/as_of.h"
 
 namespace wick::directory {
 namespace {
@@ -37,7 +38,8 @@ std::optional<stored::Directory> find_directory(View& view, uint64_t object) {
 }
 
 Result<stored::Directory> load_directory(View& view, uint64_t object, std::optional<uint64_t> generation) {
-  auto directory = find_directory(view, object);
+  auto directory =
+      is_frozen(object) ? std::optional(WICK_TRY(load_frozen(view, object))) : find_directory(view, object);
   if (directory && is_held(*directory, {})) return held_up();
   if (!directory || directory->removed()) {
     view.observe({object});
@@ -80,15 +82,17 @@ Result<std::optional<stored::Entry>> get_entry(View& view, uint64_t object,
                                                const stored::Directory& directory, std::string_view name) {
   if (is_held(directory, name)) return held_up();
   view.observe({object, std::string(name)});
+  if (is_frozen(object)) return frozen_entry(view, object, directory, name);
   return get_record<stored::Entry>(view, key::entry(object, name));
 }
 
 Result<bool> scan_entries(View& view, uint64_t object, const stored::Directory& directory,
-                          std::string_view after, const EntryVisitor& visit) {
+                          std::string_view after, const EntryVisitor& visit, Gaps* gaps) {
   view.observe({object});
   // A scan passes over every name that the store has erased lately, so it is ended by the count where it can
   // be.
   if (directory.entries() == 0 && directory.held().empty()) return true;
+  if (is_frozen(object)) return scan_frozen(view, object, directory, after, visit, gaps);
   uint64_t unseen = after.empty() && directory.held().empty() ? directory.entries() : UINT64_MAX;
   const std::string* first_held = nullptr;
   for (const std::string& name : directory.held()) {
@@ -130,7 +134,9 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_mode(entry.mode());
   out.set_modified(entry.has_modified() ? entry.modified() : entry.changed());
   out.set_home(entry.home());
-  out.set_sealed(directory.sealed() || entry.sealed());
+  // A link in a snapshot leads to the live directory.
+  const bool is_link = kind == EntryKind::directory && !entry.home() && directory.has_as_of();
+  out.set_sealed((directory.sealed() && !is_link) || entry.sealed());
   out.set_serial(entry.serial());
   out.set_changed(entry.changed());
   out.set_links(entry.links());

@@ -18,6 +18,7 @@
 
 namespace wick::directory {
 
+class Gaps;
 class NameGroup;
 
 std::unexpected<Error> held_up();
@@ -42,10 +43,10 @@ Result<std::optional<stored::Entry>> get_entry(View& view, uint64_t object,
                                                const stored::Directory& directory, std::string_view name);
 
 // Observes the directory, and visits its entries after the name `after` until `visit` returns false. It stops
-// short of a held name. True if it reached the end.
+// short of a held name. True if it reached the end. `gaps` bounds the work on a frozen directory.
 using EntryVisitor = std::function<bool(std::string_view name, const stored::Entry& entry)>;
 Result<bool> scan_entries(View& view, uint64_t object, const stored::Directory& directory,
-                          std::string_view after, const EntryVisitor& visit);
+                          std::string_view after, const EntryVisitor& visit, Gaps* gaps = nullptr);
 
 inline EntryKind kind_of(const stored::Entry& entry) { return static_cast<EntryKind>(entry.kind()); }
 inline Rights rights_of(const stored::Entry& entry) { return kAllRights & ~entry.dropped_rights(); }

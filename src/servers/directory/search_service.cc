@@ -1,6 +1,7 @@
 #include "servers/directory/search_service.h"
 
 #include "servers/directory/keys.h"
+#include "servers/directory/snapshots/as_of.h"
 
 namespace wick::directory {
 namespace {
@@ -12,7 +13,8 @@ stored::Entry entry_in(std::string_view key, std::string_view value) {
   if (key.starts_with(key::kClaims)) return parse_record<stored::Claim>(value).pending().put().entry();
   if (key.starts_with(key::kParts)) return parse_record<stored::PreparedPart>(value).step().put().entry();
   if (key.starts_with(key::kEntries)) return parse_record<stored::Entry>(value);
-  if (key.starts_with(key::kHistory)) return parse_record<stored::PastEntry>(value).entry();
+  if (key.starts_with(key::kHistory) || key.starts_with(key::kKeptEntries))
+    return parse_record<stored::PastEntry>(value).entry();
   return {};
 }
 
@@ -51,7 +53,11 @@ Result<proto::SearchPage> SearchService::advance(Call& /*call*/, const proto::Se
     page.mutable_next()->clear_from();
     std::vector<stored::Entry> entries;
     const bool in_claims = cursor.from().starts_with(key::kClaims);
-    view.scan(cursor.from(), prefix_end(in_claims ? key::kClaims : key::kHistory),
+    const bool in_copies = cursor.from().starts_with(key::kKeptEntries);
+    view.scan(cursor.from(),
+              prefix_end(in_claims   ? key::kClaims
+                         : in_copies ? key::kKeptEntries
+                                     : key::kHistory),
               [&](std::string_view key, std::string_view value) {
                 if (entries.size() < kPageSize) {
                   entries.push_back(entry_in(key, value));
@@ -61,6 +67,8 @@ Result<proto::SearchPage> SearchService::advance(Call& /*call*/, const proto::Se
                 return page.next().from().empty();
               });
     if (in_claims && page.next().from().empty()) page.mutable_next()->set_from(std::string(key::kParts));
+    if (!in_copies && page.next().from().empty() && has_had_cuts(view))
+      page.mutable_next()->set_from(std::string(key::kKeptEntries));
     // The search is looked up only now, since the scan may have blocked.
     const auto found = names_.searches().by_group.find(cursor.group());
     if (found == names_.searches().by_group.end() || found->second.id != cursor.search())

@@ -237,6 +237,9 @@ Result<void> Steps::check(const Step& step, const Subject& subject) {
   if (step.has_set_time() && directory.sealed()) {
     return fail(Code::denied, "the directory is sealed, so it never changes");
   }
+  // Otherwise `rm -r` would take the snapshots that are there to undo it.
+  if ((step.has_destroy() || step.has_retire()) && transaction_.get(key::shelved(step.object(), {})))
+    return fail(Code::not_empty, "the directory has snapshots, which `wick snapshot remove` ends");
   if (step.has_destroy() || (step.has_retire() && !(step.retire() && directory.sealed()))) {
     return check_empty(step, subject);
   }

@@ -83,7 +83,6 @@ bool expire_directory(NameGroup& names, Transaction& transaction, uint64_t objec
   return true;
 }
 
-using Records = std::vector<std::pair<std::string, stored::PastEntry>>;
 // The record, if it is to be acted on at this log time.
 using Chooser = std::function<std::optional<stored::PastEntry>(std::string_view value, Duration time)>;
 
@@ -132,6 +131,8 @@ Result<void> let_go(NameGroup& names, std::string_view key, const stored::PastEn
   return {};
 }
 
+}  // namespace
+
 Result<void> end_records(NameGroup& names, const Records& records, bool& left_some) {
   // A reference that is still owed cannot be dropped. The entry may have been linked in any group.
   const auto was_linked = [](const auto& record) { return record.second.entry().reference() != 0; };
@@ -157,6 +158,8 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
   names.loop().counter("directory_records_expired_total") += command.expire().keys_size();
   return {};
 }
+
+namespace {
 
 bool has_expired(const stored::PastEntry& past, Duration retention, Duration time) {
   return !past.kept() && (past.forgotten() || time - Duration(past.log_time()) >= retention);
@@ -210,7 +213,9 @@ bool sweep_once(NameGroup& names) {
 }  // namespace
 
 void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format) {
-  if (key.starts_with(key::kHandovers) || key.starts_with(kRevocationKeys)) return transaction.erase(key);
+  if (key.starts_with(key::kHandovers) || key.starts_with(kRevocationKeys) ||
+      key.starts_with(key::kKeptDirectories))
+    return transaction.erase(key);
   const uint64_t object = key::directory_in(key, names.id());
   if (key.starts_with(key::kReservations)) return expire_reservation(transaction, object, key);
   if (key.starts_with(key::kLastSaves)) {

@@ -16,6 +16,10 @@ void sweep(NameGroup& names);
 Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
                                          const proto::ForgetRequest& request, const Call* answers = nullptr);
 
+// On the leader: drops the records' references, and erases them. It sets `left_some` if some must wait.
+using Records = std::vector<std::pair<std::string, stored::PastEntry>>;
+Result<void> end_records(NameGroup& names, const Records& records, bool& left_some);
+
 // Within a command. An event stays, but loses its entry.
 void forget_versions(NameGroup& names, Transaction& transaction,
                      const stored::DirectoryCommand::Expire& command, uint32_t format);

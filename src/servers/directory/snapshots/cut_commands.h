@@ -1,0 +1,26 @@
+// The machine's commands for cuts, for the names that make them snapshots, and for schedules.
+//
+// A cut's root's group decides how long it lasts. The others only follow.
+#pragma once
+
+#include "protocol/snapshot.pb.h"
+#include "servers/directory/name_group.h"
+
+namespace wick::directory {
+
+Result<std::string> apply_cut_command(NameGroup& names, Transaction& transaction,
+                                      const stored::CutCommand& command, uint32_t format);
+
+// On the leader.
+Result<std::string> commit_cut_command(NameGroup& names, stored::CutCommand command,
+                                       const Call* answers = nullptr);
+
+// Whether the group has decided a transaction whose parts may not all have been performed.
+bool has_unfinished_decision(View& view);
+bool is_past_its_time(const stored::Cut& cut, GroupId group, Duration log_time);
+// Whether the directory can get a snapshot of this name.
+Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name);
+proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,
+                                      const stored::Entry& entry);
+
+}  // namespace wick::directory

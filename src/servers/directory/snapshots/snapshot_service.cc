@@ -1,0 +1,280 @@
+#include "servers/directory/snapshots/snapshot_service.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/frozen.h"
+#include "protocol/gates.h"
+#include "protocol/request_limits.h"
+#include "protocol/snapshot_limits.h"
+#include "servers/common/authors.h"
+#include "servers/directory/keys.h"
+#include "servers/directory/snapshots/as_of.h"
+#include "servers/directory/snapshots/cut_commands.h"
+#include "servers/directory/snapshots/cutter.h"
+
+namespace wick::directory {
+namespace {
+
+using stored::CutCommand;
+
+constexpr RequestLimits kRequestLimits{.bytes = 1 << 20, .fields = 1 << 16};
+constexpr uint32_t kModeBits = 07777;
+constexpr size_t kSchedulesAtOnce = 64;
+constexpr size_t kMostDueInARound = 1024;
+// The wall clock may be set meanwhile.
+constexpr Duration kLongestSleep = 1min;
+constexpr Duration kRestAfterFailure = 10s;
+
+CutCommand command_on(const Call& call) {
+  CutCommand command;
+  command.set_directory(call.object());
+  command.set_generation(call.generation);
+  return command;
+}
+
+stored::Cuts only(const stored::Cut& cut) {
+  stored::Cuts one;
+  *one.add_cuts() = cut;
+  return one;
+}
+
+// Periods count from 1970, so trees with the same one share their rounds. A clock that has been set back
+// gives one snapshot too many, and not none.
+bool is_due(const stored::SnapshotSchedule& schedule, int64_t now) {
+  return now / schedule.every() != schedule.last() / schedule.every();
+}
+
+}  // namespace
+
+Result<void> SnapshotService::verify(Call& call) {
+  WICK_TRY(check_request_size(call.message.body, kRequestLimits));
+  call.generation = WICK_TRY(names_.read([&](View& view) {
+                      return open_directory(view, names_, call.capability);
+                    })).generation();
+  return {};
+}
+
+Result<void> SnapshotService::require_gate() const {
+  if (is_open(Gate::snapshots, names_.group().version())) return {};
+  return fail(Code::unavailable, "snapshots need release 0.5.0 on every server: finish the upgrade");
+}
+
+Result<std::string> SnapshotService::take_named(CutCommand naming, const Call* answers) {
+  WICK_TRY(names_.group().require_room());
+  const uint64_t root = naming.directory();
+  WICK_TRY(names_.read([&](View& view) -> Result<bool> {
+    WICK_TRY(check_room_on_shelf(view, root, naming.name().name()));
+    return true;
+  }));
+  const stored::Cut cut = WICK_TRY(take_cut(names_, root, false));
+  *naming.mutable_name()->mutable_point() = cut.point();
+  return names_.persist([&] { return commit_cut_command(names_, naming, answers); });
+}
+
+Result<proto::SnapshotInfo> SnapshotService::create(Call& call, const proto::SnapshotRequest& request) {
+  WICK_TRY(require_gate());
+  WICK_TRY(check_name(request.name()));
+  CutCommand command = command_on(call);
+  command.mutable_name()->set_name(request.name());
+  command.mutable_name()->set_mode(request.mode() & kModeBits);
+  *command.mutable_name()->mutable_by() = author_of(call, request.origin()).value_or(proto::Author());
+  auto info = parse_record<proto::SnapshotInfo>(WICK_TRY(take_named(std::move(command), &call)));
+  name_users(names_.context(), std::array{info.mutable_by()});
+  return info;
+}
+
+Result<void> SnapshotService::remove_named(CutCommand removal, const Call* answers) {
+  const stored::Cut cut = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Cut> {
+    const auto entry = get_record<stored::Entry>(view, key::shelved(removal.directory(), removal.remove()));
+    if (!entry) return fail(Code::not_found, "there is no snapshot " + quoted_name(removal.remove()));
+    return cut_in_slot(view, slot_of(entry->object())).value();
+  }));
+  WICK_TRY(names_.persist([&] { return commit_cut_command(names_, removal, answers); }));
+  drop_everywhere(names_, only(cut));
+  return {};
+}
+
+Result<proto::Nothing> SnapshotService::remove(Call& call, const proto::SnapshotRequest& request) {
+  WICK_TRY(check_name(request.name()));
+  CutCommand command = command_on(call);
+  command.set_remove(request.name());
+  WICK_TRY(remove_named(std::move(command), &call));
+  return proto::Nothing();
+}
+
+Result<proto::SnapshotList> SnapshotService::read_shelf(uint64_t directory) {
+  return names_.read([&](View& view) -> Result<proto::SnapshotList> {
+    proto::SnapshotList list;
+    const uint64_t shelf = shelf_number(directory);
+    std::vector<std::pair<std::string, stored::Entry>> entries;
+    WICK_TRY(scan_entries(view, shelf, WICK_TRY(load_directory(view, shelf)), {},
+                          [&](std::string_view name, const stored::Entry& entry) {
+                            entries.emplace_back(name, entry);
+                            return true;
+                          }));
+    std::ranges::sort(entries, {}, [](const auto& each) { return each.second.serial(); });
+    for (const auto& [name, entry] : entries)
+      *list.add_snapshots() = describe_snapshot(view, names_.keys(), name, entry);
+    if (const auto schedule = get_record<stored::SnapshotSchedule>(view, key::schedule(directory))) {
+      list.mutable_schedule()->set_every(schedule->every());
+      list.mutable_schedule()->set_keep(schedule->keep());
+    }
+    return list;
+  });
+}
+
+Result<proto::SnapshotList> SnapshotService::list(Call& call, const proto::Nothing& /*request*/) {
+  if (is_frozen(call.object())) return proto::SnapshotList();
+  proto::SnapshotList list = WICK_TRY(read_shelf(call.object()));
+  std::vector<proto::Author*> authors;
+  for (proto::SnapshotInfo& each : *list.mutable_snapshots()) authors.push_back(each.mutable_by());
+  name_users(names_.context(), authors);
+  return list;
+}
+
+Result<proto::NameEntry> SnapshotService::open_shelf(Call& call, const proto::Nothing& /*request*/) {
+  if (is_frozen(call.object())) return no_such_name(kShelfName);
+  return names_.read([&](View& view) -> Result<proto::NameEntry> {
+    stored::Entry entry;
+    entry.set_object(shelf_number(call.object()));
+    const stored::Directory shelf = WICK_TRY(load_directory(view, entry.object(), call.generation));
+    view.observe({entry.object()});
+    if (shelf.entries() == 0) return no_such_name(kShelfName);
+    entry.set_generation(shelf.generation());
+    entry.set_version(shelf.version());
+    entry.set_kind(static_cast<uint32_t>(EntryKind::directory));
+    entry.set_mode(0555);
+    entry.set_changed(shelf.modified());
+    proto::NameEntry shown;
+    export_entry(names_.keys(), {}, kRead, kShelfName, entry, shown);
+    return shown;
+  });
+}
+
+Result<proto::Nothing> SnapshotService::schedule(Call& call, const proto::ScheduleRequest& request) {
+  WICK_TRY(require_gate());
+  CutCommand command = command_on(call);
+  stored::SnapshotSchedule& schedule = *command.mutable_schedule();
+  if (request.every() != 0) {
+    if (Duration(request.every()) < kShortestSchedule)
+      return fail(Code::invalid, "snapshots cannot be scheduled more often than once a second");
+    if (request.keep() == 0 || request.keep() >= kMostSnapshotsOfATree)
+      return fail(Code::invalid,
+                  fmt::format("a schedule keeps 1 to {} snapshots", kMostSnapshotsOfATree - 1));
+    WICK_TRY(names_.group().require_room());
+    WICK_TRY(names_.read([&](View& view) -> Result<bool> {
+      WICK_TRY(check_room_on_shelf(view, call.object(), "/"));
+      return true;
+    }));
+    schedule.set_every(request.every());
+    schedule.set_keep(request.keep());
+    schedule.set_mode(request.mode() & kModeBits);
+    *schedule.mutable_by() = author_of(call, request.origin()).value_or(proto::Author());
+  }
+  WICK_TRY(names_.persist([&] { return commit_cut_command(names_, command, &call); }));
+  return proto::Nothing();
+}
+
+Result<proto::Granted> SnapshotService::borrow(Call& call, const proto::Nothing& /*request*/) {
+  WICK_TRY(require_gate());
+  if (is_frozen(call.object())) return fail(Code::invalid, "it is in a snapshot already");
+  const stored::Cut cut = WICK_TRY(take_cut(names_, call.object(), true));
+  return names_.read([&](View& view) -> Result<proto::Granted> {
+    WICK_TRY(load_directory(view, call.object(), call.generation));
+    const uint64_t top = frozen_number(call.object(), slot_of_cut(cut.point().id()));
+    proto::Granted granted;
+    granted.set_capability(
+        names_.keys()
+            .make(top, WICK_TRY(load_frozen(view, top)).generation(), kRead, call.capability.grant)
+            .wire());
+    return granted;
+  });
+}
+
+Result<stored::Cut> SnapshotService::borrowed_cut(const Call& call) {
+  return names_.read([&](View& view) -> Result<stored::Cut> {
+    const stored::Directory top = WICK_TRY(load_directory(view, call.object(), call.generation));
+    const auto cut = top.has_as_of() ? find_cut(view, top.as_of()) : std::nullopt;
+    if (cut && cut->borrowed() && cut->root() == live_number(call.object())) return *cut;
+    return fail(Code::denied, "that is not the top of a snapshot without a name");
+  });
+}
+
+Result<proto::Nothing> SnapshotService::renew(Call& call, const proto::Nothing& /*request*/) {
+  CutCommand command;
+  *command.mutable_renew() = WICK_TRY(borrowed_cut(call)).point();
+  WICK_TRY(commit_cut_command(names_, std::move(command)));
+  return proto::Nothing();
+}
+
+Result<proto::Nothing> SnapshotService::give_back(Call& call, const proto::Nothing& /*request*/) {
+  drop_everywhere(names_, only(WICK_TRY(borrowed_cut(call))));
+  return proto::Nothing();
+}
+
+Result<void> SnapshotService::follow(uint64_t directory, const stored::SnapshotSchedule& schedule) {
+  CutCommand command;
+  command.set_directory(directory);
+  const auto record =
+      WICK_TRY(names_.group().query([&](View& view) -> Result<std::optional<stored::Directory>> {
+        return find_directory(view, directory);
+      }));
+  if (!record || record->sealed()) {
+    command.mutable_schedule();
+    WICK_TRY(commit_cut_command(names_, std::move(command)));
+    return {};
+  }
+  if (record->removed()) return {};
+  const std::time_t now = names_.loop().wall_time() / std::nano::den;
+  CutCommand::Naming& naming = *command.mutable_name();
+  naming.set_name(fmt::format("auto-{:%Y-%m-%d-%H%M%S}", fmt::gmtime(now)));
+  naming.set_mode(schedule.mode());
+  *naming.mutable_by() = schedule.by();
+  naming.set_scheduled(true);
+  // The old ones go only once there is a new one, or a long failure would leave none.
+  WICK_TRY(take_named(command, nullptr));
+  const proto::SnapshotList shelf = WICK_TRY(read_shelf(directory));
+  auto extra = std::ranges::count_if(shelf.snapshots(), &proto::SnapshotInfo::scheduled) - schedule.keep();
+  for (const proto::SnapshotInfo& each : shelf.snapshots()) {
+    if (!each.scheduled() || extra-- <= 0) continue;
+    command.set_remove(each.entry().name());
+    WICK_TRY(remove_named(command, nullptr));
+  }
+  return {};
+}
+
+void SnapshotService::follow_schedules() {
+  Loop& loop = names_.loop();
+  for (;;) {
+    const uint64_t seen = names_.cuts().scheduled.count();
+    std::vector<std::pair<uint64_t, stored::SnapshotSchedule>> due;
+    Instant next = kNever;
+    const auto look = [&](std::string_view key, std::string_view value) {
+      auto schedule = parse_record<stored::SnapshotSchedule>(value);
+      const int64_t now = loop.wall_time();
+      const Duration left(schedule.every() - now % schedule.every());
+      next = std::min(next, loop.now() + std::min(left, kLongestSleep));
+      if (is_due(schedule, now)) due.emplace_back(key::directory_in(key, names_.id()), std::move(schedule));
+      return due.size() < kMostDueInARound;
+    };
+    bool has_failed = !names_.scan_in_turns(
+        std::string(key::kSchedules), prefix_end(key::kSchedules), [](View&) { return Result<void>(); },
+        look);
+    std::ignore = parallel_for(loop, due.size(), kSchedulesAtOnce, [&](size_t index) {
+      if (const Result<void> done = follow(due[index].first, due[index].second); !done) {
+        has_failed = true;
+        ++loop.counter("snapshot_schedule_failures_total");
+        if (done.error().code != Code::busy)
+          spdlog::warn("a scheduled snapshot failed: {}", done.error().message);
+      }
+      return Result<void>();
+    });
+    if (has_failed) next = std::min(next, loop.now() + kRestAfterFailure);
+    names_.cuts().scheduled.wait_past(seen, next);
+  }
+}
+
+}  // namespace wick::directory
