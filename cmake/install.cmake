@@ -13,10 +13,11 @@ add_custom_command(
   OUTPUT wick.1.gz
   COMMAND ${Python3_EXECUTABLE} ${CMAKE_SOURCE_DIR}/packaging/manual.py $<TARGET_FILE:wick> wick.1.gz
   DEPENDS wick wick-tools packaging/manual.py packaging/wick.1.in)
-add_custom_target(installable ALL DEPENDS wick wick-tools wick-web wick_python wick_library wick.1.gz)
+add_custom_target(installable ALL DEPENDS wick wick-desk wick-tools wick-web wick_python wick_library wick.1.gz)
 
 install(TARGETS wick wick-tools wick-web protoc-gen-wick DESTINATION bin)
 install(TARGETS wick_library DESTINATION lib)
+install(TARGETS wick-desk DESTINATION lib/wick)
 install(DIRECTORY include/wick src/protocol/wick ${WICK_GENERATED}/wick DESTINATION include
         FILES_MATCHING PATTERN *.h PATTERN *.proto)
 install(DIRECTORY ${WICK_GENERATED}/protocol DESTINATION include/wick/generated FILES_MATCHING PATTERN *.pb.h)

@@ -33,6 +33,31 @@ What remains is the path above the tree, here four requests of each walk, and th
 
 **A wrong guess.** A removed tree was expected to go dead at once for a process inside. Its inner directories have always answered until they are swept up.
 
+## The index
+
+| Requests of a warm run | Without it | With it |
+| --- | --- | --- |
+| `ls -lR` | 9,994 | 971 |
+| `git status` | 8,291 | 885 |
+| Imports | 5,794 | 1,571 |
+| Imports from a sealed tree | 4,203 | 1,041 |
+
+What is left is opens, of files and of folders, each with its path. The index is a job's, with these differences:
+
+| A desk differs because | Option | Verdict |
+| --- | --- | --- |
+| Its filter of changed names would fill up | Clear it when no file is open | A desk always has one |
+| | Count each mark, and take it back when its change ends | Every path by which a draft ends would have to do so, and one miss is a wrong answer or a leak |
+| | **Make it afresh from the inodes, between requests** | Chosen. It depends on no history |
+| Nothing can be bound into its programs' world | A file in `/dev/shm`, named by the device | It outlives a killed mount, with all its names |
+| | **A file in no folder, opened through `/proc`** | Chosen. One `getxattr` says where, and tells the mount that somebody wants it filled |
+| Its user can mount things inside it | Watch the table of mounts | That needs a descriptor, which programs close or overwrite. The library reads the table once |
+
+At first sealed imports were *worse* with the index than plain ones, at 2,650. Linux had kept those names, so no lookup came to copy them. An open now does.
+And a process that sat in a folder lost the index after a third of a second, if root ran the mount: nothing renewed the lease on that folder's own entry.
+
+It is not preloaded by default, since only the user's profile or the administrator can do that, and a library in every program is theirs to choose.
+
 ## `rsync -a`
 
 At a round trip of 20 ms, `tar x` waits 42 ms for a file, all in `close`. That is its floor of two round trips and a sync. `rsync -a` waits 42 ms in each of

@@ -113,3 +113,12 @@ slowed far more than Wick: it writes about 400 MiB/s, where it had been timed at
 
 `wick cat` of 300 MB into a Python program's pipe took 1.1 s, against 0.46 s to `/dev/null`. Most of that is the reader,
 since `cat` of a local file took 0.7 s. Widening the pipe to 1 MiB gave 0.71 and 0.86 s, and is kept.
+
+## Gathering small writes in the library
+
+A link makes hundreds of small writes, so the preloaded library was to put a private file's bytes in shared memory. It was not built.
+
+In a job, 20,000 writes of 200 bytes took 17 to 18 µs each, and as many refused `ioctl`s 16. So a write costs its crossing, and the mount's own work is a tenth.
+Only fewer crossings can help. But `ld` and `ar` write through stdio, with a seek before most writes, and glibc makes those calls inside itself where no preloaded `write` sees them.
+The library would have to replace the stream by `fopencookie`, and still give it a descriptor for `fstat` and `mmap`. Linux's pages and size of that file would then be wrong for every other
+descriptor until the mount had dropped them, which breaks the first rule of [the mount](../docs/guide/mount.md#what-other-machines-see).

@@ -14,6 +14,7 @@ import sysconfig
 import tempfile
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from run import GIT, shell, two_desks
 
@@ -31,13 +32,18 @@ CASES = {
 }
 
 
-def timed(script: str, folder: Path) -> tuple[float, int, bytes]:
-    """Milliseconds, sleeps and output."""
+class Run(NamedTuple):
+    ms: float
+    sleeps: int
+    said: bytes
+
+
+def timed(script: str, folder: Path, env: dict[str, str]) -> Run:
     before, began = resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw, time.perf_counter()
     said = subprocess.run(["bash", "-ec", script], cwd=folder, check=True, stdout=subprocess.PIPE,
-                          env={**os.environ, "PWD": str(folder)}).stdout
+                          env={**os.environ, **env, "PWD": str(folder)}).stdout
     took = 1000 * (time.perf_counter() - began)
-    return took, resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw - before, said
+    return Run(took, resource.getrusage(resource.RUSAGE_CHILDREN).ru_nvcsw - before, said)
 
 
 def fill(local: Path, mounted: Path) -> None:
@@ -54,6 +60,16 @@ def fill(local: Path, mounted: Path) -> None:
     shell(f"{GIT} status > /dev/null", mounted / "source")
 
 
+def report(case: str, rounds: list[tuple[Run, Run]]) -> None:
+    """Each round is a local run and one on the mount. The first only warms them."""
+    if len({each.said for pair in rounds for each in pair}) != 1:
+        sys.exit(f"{case}: the mount's answer differs from the local one")
+    here, there = (statistics.median(each.ms for each in side) for side in zip(*rounds[1:]))
+    sleeps = statistics.median(mounted.sleeps - local.sleeps for local, mounted in rounds[1:])
+    print(f"{case:23}local {here:6.1f} ms   Wick {there:6.1f} ms, {there / here:5.2f} times, "
+          f"{sleeps:.0f} more sleeps")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=7)
@@ -62,14 +78,14 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="wick-looks-") as name, two_desks(Path(name), options) as desks:
         local, mounted = Path(name) / "show/artist", desks[0] / "show/artist"
         fill(local, mounted)
-        for case, script in CASES.items():
-            rounds = [[timed(script, each) for each in (local, mounted)] for _ in range(options.rounds + 1)]
-            if len({said for pair in rounds for _, _, said in pair}) != 1:
-                sys.exit(f"{case}: the mount's answer differs from the local one")
-            here, there = (statistics.median(pair[side][0] for pair in rounds[1:]) for side in (0, 1))
-            sleeps = statistics.median(pair[1][1] - pair[0][1] for pair in rounds[1:])
-            print(f"{case:16}local {here:6.1f} ms   Wick {there:6.1f} ms, {there / here:5.2f} times, "
-                  f"{sleeps:.0f} more sleeps")
+        index = {"LD_PRELOAD": str(WICK.resolve().with_name("wick-desk.so")), "WICK_INDEX": str(desks[0])}
+        ways: dict[str, dict[str, str]] = {"": {}}
+        if Path(index["LD_PRELOAD"]).exists():
+            ways[", index"] = index
+        for suffix, env in ways.items():
+            for case, script in CASES.items():
+                report(case + suffix, [(timed(script, local, {}), timed(script, mounted, env))
+                                       for _ in range(options.rounds + 1)])
 
 
 if __name__ == "__main__":

@@ -71,6 +71,7 @@ class FuseMount final : public Mount {
     ++*requests_;
     if (latest_request_ != nullptr && header.unique > *latest_request_) *latest_request_ = header.unique;
     asked_ = true;
+    if (dispatcher_->threads.size() == 0) dispatcher_->tree.index.clear_marks(dispatcher_->tree.inodes);
     written_ |= header.opcode == FUSE_CREATE || header.opcode == FUSE_WRITE;
   }
 

@@ -4,6 +4,14 @@
 #include "mount/files/followers.h"
 
 namespace wick::mount {
+namespace {
+
+std::shared_ptr<IndexWriter> index_for(const Client& user, const MountOptions& options) {
+  if (options.place) return SharedIndexes::for_desk(user.session, user.login.root);
+  return options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root);
+}
+
+}  // namespace
 
 Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Connection& connection)
     : loop(loop),
@@ -37,7 +45,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
       publisher(client, committer, inodes, kernel_cache, options.for_job),
       drafts(client, processes, connection, inodes, publisher, kernel_turns, outputs, options.for_job),
-      index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
+      index(client, index_for(user, options), options.for_job),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };
   publisher.on_saved = [this, tell_drafts = publisher.on_saved](Inode& inode) {

@@ -86,6 +86,8 @@ class Question {
   // Linux follows the leading dots, since only it knows the parents of the job's directory.
   Origin climb(std::string_view& path) {
     constexpr std::string_view kClimbs = "../../../../../../../../";
+    // Only the mount can tell whether another machine has moved that directory.
+    if (kOnDesk && path.starts_with("../")) return {};
     for (climb_ = kClimbs.end(); path.starts_with("../") && climb_ != kClimbs.begin(); climb_ -= 3)
       path.remove_prefix(3);
     return {job_view.directory_inode(directory_, climb_)};
@@ -168,7 +170,9 @@ inline Answer<int> answer_access(int directory, const char* path, int mode, int 
   Question question(directory, path, last_link_for(flags));
   if (question.is_absent()) return refuse(ENOENT);
   if ((mode & W_OK) != 0 || !question.seems_present() || !question.holds()) return {};
-  return (mode & ~(question->found().mode >> 6)) == 0 ? 0 : refuse(EACCES);
+  if ((mode & ~(question->found().mode >> 6)) == 0) return 0;
+  // A workstation's root is not bound by modes.
+  return kOnDesk ? Answer<int>() : refuse(EACCES);
 }
 
 inline Answer<ssize_t> answer_readlink(int directory, const char* path, char* out, size_t size) {
@@ -189,7 +193,8 @@ inline Answer<ssize_t> answer_readlink(int directory, const char* path, char* ou
 // As in glibc, a relative path is taken to follow the working directory's, and after an absence the caller's
 // buffer has the path up to the missing name.
 inline Answer<char*> answer_realpath(const char* path, char* out) {
-  if (readable_path(path).empty()) return {};
+  // A workstation's folder may be named by a symlink.
+  if (kOnDesk || readable_path(path).empty()) return {};
   std::array<char, PATH_MAX> absolute;
   if (path[0] != '/') {
     const int saved = errno;

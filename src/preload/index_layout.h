@@ -31,6 +31,15 @@ inline constexpr size_t kMountListSize = 1024;
 // job's page.
 inline constexpr char kBeforeJobPage = ':';
 
+// A workstation's mount has an index of its own, and gives this as an extended attribute of any folder.
+inline constexpr const char* kOfferAttribute = "user.wick.index";
+struct IndexOffer {
+  std::array<char, 48> path;  // In /proc, so in another pid namespace it is some other file.
+  uint64_t device;
+  uint64_t inode;
+  uint64_t page;
+};
+
 // The offset that a job's mount gives a directory's last entry, so that the library need not ask for more.
 inline constexpr int64_t kEndOfListing = 0x7769'636b'2065'6e64;
 
@@ -70,6 +79,10 @@ class ChangedNames {
  public:
   void add(uint32_t mark) { words_[mark / 64 % words_.size()] |= bit_of(mark); }
   bool may_have(uint32_t mark) const { return (words_[mark / 64 % words_.size()] & bit_of(mark)) != 0; }
+  // A mark that both have is never missing meanwhile.
+  void assign(const ChangedNames& other) {
+    for (size_t word = 0; word < words_.size(); ++word) words_[word] = other.words_[word].load();
+  }
 
  private:
   static uint64_t bit_of(uint32_t mark) { return uint64_t{1} << mark % 64; }

@@ -1,5 +1,7 @@
 // What a process knows of its job: where the name space is mounted, and where the shared index is mapped.
 // Like the rest of the library, this uses system calls where another library might wrap the function.
+//
+// On a workstation there is no /wick, and the list has only the folder that the environment names.
 #pragma once
 
 #include <fcntl.h>
@@ -9,8 +11,10 @@
 #include <unistd.h>
 
 #include <bit>
+#include <cstdlib>
 #include <optional>
 
+#include "preload/desk_index.h"
 #include "preload/index_reader.h"
 
 namespace wick::preload {
@@ -27,6 +31,7 @@ class JobView {
 
   // Until this has been called, no path is in the name space.
   void read_mount_list() {
+    if (kOnDesk) return read_desk_folder();
     syscall(SYS_readlinkat, AT_FDCWD, kMountListPath, list_.data(), list_.size() - 2);
     std::ranges::replace(list_, '\n', '\0');
     size_t page = 0;
@@ -37,10 +42,11 @@ class JobView {
   // For an absolute path.
   Origin mount_of(std::string_view path) {
     const auto is_under = [&](std::string_view mount) {
-      return path.starts_with(mount) && (path.size() == mount.size() || path[mount.size()] == '/');
+      // A workstation's folder may be named by a symlink.
+      return path.starts_with(mount) && (path.size() == mount.size() ? !kOnDesk : path[mount.size()] == '/');
     };
     if (job_page_ == 0) return {};
-    if (is_under(kRoot)) return {kRootInode, kRoot};
+    if (!kOnDesk && is_under(kRoot)) return {kRootInode, kRoot};
     for (const char* line = after(list_.data()); *line != '\0'; line = after(line)) {
       if (is_under(line)) return {directory_inode(AT_FDCWD, line), line};
     }
@@ -56,8 +62,11 @@ class JobView {
   }
 
   bool is_on_mount(const struct statx& file) {
-    return prepare() && file.stx_dev_major == common_.stx_dev_major &&
-           file.stx_dev_minor == common_.stx_dev_minor;
+    // A program that never uses the mount must not wait for it.
+    if (struct statx root; kOnDesk && state_ == State::untried &&
+                           !(identify(AT_FDCWD, desk_folder(), root) && is_on_device_of(root, file)))
+      return false;
+    return prepare() && is_on_device_of(common_, file);
   }
 
   // False if there is no index, or while another thread is mapping it.
@@ -90,6 +99,34 @@ class JobView {
 
   static const char* after(const char* line) { return line + std::strlen(line) + 1; }
 
+  static bool is_on_device_of(const struct statx& one, const struct statx& other) {
+    return one.stx_dev_major == other.stx_dev_major && one.stx_dev_minor == other.stx_dev_minor;
+  }
+
+  const char* desk_folder() const { return after(list_.data()); }
+
+  void read_desk_folder() {
+    const char* variable = std::getenv(kFolderVariable);
+    std::string_view folder = variable == nullptr ? "" : variable;
+    while (folder.ends_with('/')) folder.remove_suffix(1);
+    if (!folder.starts_with('/') || folder.size() >= kMountListSize) return;
+    std::ranges::copy(folder, &list_[1]);
+    job_page_ = 1;  // Until the mount has said which.
+  }
+
+  int open_index() {
+    if (!identify(AT_FDCWD, kOnDesk ? desk_folder() : kRoot, common_)) return -1;
+    if (size_t page = 0; kOnDesk) {
+      const int descriptor = open_desk_index(desk_folder(), common_, page);
+      job_page_ = page;
+      return descriptor;
+    }
+    // Linux may not have asked the mount for the root's owner yet.
+    common_.stx_uid = syscall(SYS_getuid);
+    common_.stx_gid = syscall(SYS_getgid);
+    return static_cast<int>(syscall(SYS_openat, AT_FDCWD, kIndexPath, O_RDONLY | O_CLOEXEC));
+  }
+
   // A mapping's address and size must change together, so the size's logarithm is in the address's low bits.
   static char* tagged(long address, size_t size) {
     return reinterpret_cast<char*>(address) + std::countr_zero(size);  // NOLINT(performance-no-int-to-ptr)
@@ -99,15 +136,12 @@ class JobView {
   static size_t size_in(const char* mapping) { return size_t{1} << tag_of(mapping); }
 
   bool map_index() {
-    const int descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, kIndexPath, O_RDONLY | O_CLOEXEC));
+    const int descriptor = open_index();
     if (descriptor < 0) return false;
     const long address = syscall(SYS_mmap, nullptr, kFirstMapping, PROT_READ, MAP_SHARED, descriptor, 0L);
     syscall(SYS_close, descriptor);
-    if (address == -1 || !identify(AT_FDCWD, kRoot, common_)) return false;
+    if (address == -1) return false;
     mapping_ = tagged(address, kFirstMapping);
-    // Linux may not have asked the mount for the root's owner yet.
-    common_.stx_uid = syscall(SYS_getuid);
-    common_.stx_gid = syscall(SYS_getgid);
     return true;
   }
 

@@ -1,6 +1,7 @@
 // The library that /etc/ld.so.preload puts in every job. It answers path calls from the shared index where
 // that is certain to be what FUSE would say, and passes everything else on. It also shows the job the memory
-// that it has reserved.
+// that it has reserved. Built with WICK_ON_DESK, it is for a workstation's programs, and has only the path
+// calls.
 //
 // A program may bring a C library of its own, as old as glibc 2.17. So this one asks for no symbol version,
 // and calls nothing newer than that.
@@ -50,7 +51,7 @@ int stat_path(int directory, const char* path, void* out, int flags, auto& next,
 // A library that comes before this one may have a `telldir` for a `DIR` of its own.
 bool has_ended(DIR* listing) {
   static constinit Next<long(DIR*)> tell{"telldir"};
-  return (*tell)(listing) == kEndOfListing;
+  return !kOnDesk && (*tell)(listing) == kEndOfListing;
 }
 
 // Each write to the mount is a round trip, and stdio's buffer is 8 KiB whatever `st_blksize` asks for.
@@ -58,7 +59,7 @@ FILE* with_large_buffer(FILE* stream, const char* mode) {
   // The buffer is one chunk, so it does not delay the sending of the first chunk.
   constexpr size_t kBufferSize = 256 << 10;
   constexpr int kCallerOwnsBuffer = 1;  // Without this flag, the C library frees the buffer at `fclose`.
-  if (stream == nullptr || mode[0] != 'w' || std::strchr(mode, '+') != nullptr) return stream;
+  if (kOnDesk || stream == nullptr || mode[0] != 'w' || std::strchr(mode, '+') != nullptr) return stream;
   const int saved = errno;
   if (struct statx file; identify(fileno(stream), "", file) && job_view.is_on_mount(file)) {
     char* buffer = static_cast<char*>(malloc(kBufferSize));
@@ -72,6 +73,7 @@ FILE* with_large_buffer(FILE* stream, const char* mode) {
   return stream;
 }
 
+#ifndef WICK_ON_DESK
 // Nothing if the descriptor is bad.
 std::optional<bool> is_in_name_space(int descriptor, struct statx& file) {
   struct statx root;
@@ -104,6 +106,7 @@ int after_changing_owner(int result) {
 int save_everything(int descriptor) {
   return static_cast<int>(syscall(SYS_ioctl, descriptor, kSaveEverything, 0));
 }
+#endif
 
 }  // namespace
 }  // namespace wick::preload
@@ -249,6 +252,7 @@ int isatty(int descriptor) noexcept {
   return 0;
 }
 
+#ifndef WICK_ON_DESK
 // A job's other file systems are read-only or end with it, so they have nothing to save.
 int syncfs(int descriptor) noexcept {
   struct statx file;
@@ -308,6 +312,7 @@ int fchownat(int directory, const char* path, uid_t user, gid_t group, int flags
   WICK_NEXT(fchownat);
   return after_changing_owner((*next)(directory, path, user, group, flags));
 }
+#endif
 
 // A program built with AddressSanitizer refuses to start unless that library comes first in this list. So in
 // such a program, this one comes last.

@@ -34,6 +34,7 @@ constexpr std::string_view kLocalNames[] = {
     "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "DRI_PRIME"};
 // clang-format on
 constexpr std::string_view kLocalPrefixes[] = {"WICK_", "SSH_", "DBUS_", "XDG_SESSION_", "GNOME_KEYRING_"};
+constexpr std::string_view kDeskLibrary = "/wick-desk.so";
 constexpr std::string_view kMakeFlags[] = {"MAKEFLAGS", "MFLAGS", "CARGO_MAKEFLAGS"};
 
 bool is_local(std::string_view name) {
@@ -52,6 +53,17 @@ std::string without_job_server(std::string_view flags) {
     if (!word.starts_with("--jobserver-") && !word.starts_with("-j")) kept.push_back(word);
   }
   return fmt::format("{}{}", fmt::join(kept, " "), flags.substr(options.size()));
+}
+
+// A job has a library of its own for the index, and its processor may lack the workstation's.
+std::string without_desk_library(std::string libraries) {
+  std::ranges::replace(libraries, ' ', ':');
+  std::vector<std::string_view> kept;
+  for (const auto part : std::views::split(libraries, ':')) {
+    const std::string_view library(part.begin(), part.end());
+    if (!library.empty() && !library.ends_with(kDeskLibrary)) kept.push_back(library);
+  }
+  return fmt::format("{}", fmt::join(kept, ":"));
 }
 
 bool is_shown(const std::filesystem::path& folder, std::span<const MountedFolder> shown) {
@@ -178,6 +190,11 @@ std::vector<std::string> Submitter::portable_environment(std::span<const Mounted
     if (name.empty() || name == setting || is_local(name)) continue;
     const std::string value = setting.substr(name.size() + 1);
     if (std::ranges::count(kFolderNames, name) > 0 && !is_shown(value, shown)) continue;
+    if (name == "LD_PRELOAD" && value.contains(kDeskLibrary)) {
+      if (const std::string rest = without_desk_library(value); !rest.empty())
+        portable.push_back("LD_PRELOAD=" + rest);
+      continue;
+    }
     portable.push_back(std::ranges::count(kMakeFlags, name) > 0 ? name + "=" + without_job_server(value)
                                                                 : setting);
   }

@@ -159,6 +159,12 @@ std::vector<uint64_t> Inodes::childless() const {
   return ids;
 }
 
+void Inodes::each_named(const std::function<void(const Inode&)>& visit) const {
+  for (const auto& [object, directory] : directories_) {
+    for (const auto& [name, inode] : directory->directory->children) visit(*inode);
+  }
+}
+
 bool Inodes::any_open() const {
   return std::ranges::any_of(known_, [](const auto& each) { return each.second->handles > 0; });
 }

@@ -161,6 +161,8 @@ class Inodes {
   LinkedNames& lost_names() { return lost_names_; }
 
   size_t size() const { return known_.size(); }
+  // Visits every inode that has a name, whether or not Linux knows it.
+  void each_named(const std::function<void(const Inode&)>& visit) const;
   // The oldest files and symlinks that nobody has open.
   std::vector<InodeRef> idle(size_t count) const;
   // The ids of the directories in which Linux knows no inode.

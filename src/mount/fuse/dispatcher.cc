@@ -349,6 +349,20 @@ void on_readdir(fuse_req_t raw, fuse_ino_t /*id*/, size_t size, off_t offset, fu
   });
 }
 
+// After ENOSYS, a workstation's Linux says that each file merely has no ACL, so `ls -l` walks every path
+// twice. Linux's own question about capabilities comes once for each file only if the answer is ENODATA.
+void on_getxattr(fuse_req_t raw, fuse_ino_t /*id*/, const char* name, size_t size) {
+  Tree& tree = dispatcher(raw).tree;
+  const bool wants_index =
+      std::string_view(name) == preload::kOfferAttribute && size == sizeof(preload::IndexOffer);
+  if (const auto offer = wants_index ? tree.index.offer() : std::nullopt) {
+    fuse_reply_buf(raw, reinterpret_cast<const char*>(&*offer), size);
+    return;
+  }
+  const int answer = std::string_view(name) == "security.capability" ? ENODATA : EOPNOTSUPP;
+  fuse_reply_err(raw, tree.processes.for_job() ? ENOSYS : answer);
+}
+
 LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
   const auto start = static_cast<uint64_t>(lock.l_start);
   const LockMode mode = lock.l_type == F_WRLCK ? LockMode::exclusive : LockMode::shared;
@@ -487,12 +501,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return start(raw, lock_folder, inode_at(raw, id), flock_call(file->fh, file->fh, call & kFlockBits));
     fuse_reply_err(raw, ENOTTY);
   };
-  // After ENOSYS, a workstation's Linux says that each file merely has no ACL, so `ls -l` walks every path
-  // twice. Linux's own question about capabilities comes once for each file only if the answer is ENODATA.
-  on.getxattr = [](fuse_req_t raw, Id, const char* name, size_t) {
-    const int answer = std::string_view(name) == "security.capability" ? ENODATA : EOPNOTSUPP;
-    fuse_reply_err(raw, dispatcher(raw).tree.processes.for_job() ? ENOSYS : answer);
-  };
+  on.getxattr = on_getxattr;
   on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };
 }
 
@@ -502,6 +511,7 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const bool only_reads = (file->flags & O_ACCMODE) == O_RDONLY;
     if ((file->flags & O_ACCMODE) != O_WRONLY)
       dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
+    dispatcher(raw).tree.index.will_open(*inode_at(raw, id));
     if (only_reads) return start(raw, open_file, inode_at(raw, id), file->flags);
     const InodeRef inode = changing_inode(raw, id);
     dispatcher(raw).tree.outputs.note_open({inode->parent, inode->entry.name}, file->flags);

@@ -1,5 +1,9 @@
 #include "mount/prefetch/index_feeder.h"
 
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <ranges>
 
 #include "client/leases/leases.h"
@@ -12,14 +16,22 @@ namespace {
 constexpr Duration kCatchUpPatience = 50ms;
 // Roughly how many names can be copied in the time of one request to FUSE.
 constexpr size_t kNamesForEachLookup = 1024;
+// Clearing the marks visits every inode, and may take only a small share of the loop's time.
+constexpr Duration kLeastClearingGap = 100ms;
+constexpr int kGapForEachClearingTime = 50;
+
+uint32_t name_mark_of(const Inode& inode) {
+  return preload::mark_of(inode.parent->entry.capability.object, preload::hash_of(inode.entry.name));
+}
 
 }  // namespace
 
-IndexFeeder::IndexFeeder(const Client& client, std::shared_ptr<IndexWriter> index)
+IndexFeeder::IndexFeeder(const Client& client, std::shared_ptr<IndexWriter> index, bool for_job)
     : session_(client.session),
       index_(std::move(index)),
       job_page_(index_ ? index_->file().take_job_page() : 0) {
   if (job_page_ == 0) index_ = nullptr;
+  if (index_ && !for_job) desk_ = std::make_unique<Desk>();
 }
 
 IndexFeeder::~IndexFeeder() {
@@ -35,8 +47,55 @@ std::string IndexFeeder::file_for_job() {
   return index_->file().name() + preload::kBeforeJobPage + std::to_string(job_page_);
 }
 
+std::optional<preload::IndexOffer> IndexFeeder::offer() {
+  struct stat status = {};
+  if (!desk_ || fstat(index_->file().descriptor(), &status) != 0) return std::nullopt;
+  desk_->is_wanted = true;
+  preload::IndexOffer offer = {.device = status.st_dev, .inode = status.st_ino, .page = job_page_};
+  fmt::format_to(offer.path.data(), "/proc/{}/fd/{}", getpid(), index_->file().descriptor());
+  return offer;
+}
+
+preload::ChangedNames& IndexFeeder::marks() {
+  return index_->file().at<preload::ChangedNames>(job_page_ * preload::kPageSize);
+}
+
 void IndexFeeder::mark(uint32_t mark) {
-  if (index_) index_->file().at<preload::ChangedNames>(job_page_ * preload::kPageSize).add(mark);
+  if (index_) marks().add(mark);
+  if (desk_) desk_->has_marks = true;
+}
+
+void IndexFeeder::mark_for_good(uint32_t mark) {
+  if (index_) marks().add(mark);
+  if (desk_) desk_->lasting.add(mark);
+}
+
+void IndexFeeder::will_open(const Inode& file) {
+  if (!desk_ || !file.parent) return;
+  if (!file.entry.sealed) return mark(name_mark_of(file));
+  // Linux may have kept sealed names from before the index was wanted, and then never looks them up.
+  size_t depth = 0;
+  for (const Inode* each = &file; each->parent && each->entry.sealed && ++depth < kDeepestHinted;
+       each = each->parent.get())
+    looked_up(*each->parent, each->entry.name);
+}
+
+void IndexFeeder::clear_marks(const Inodes& inodes) {
+  const Instant began = session_.loop().now();
+  if (!desk_ || !desk_->is_wanted || !desk_->has_marks || began < desk_->next_clearing) return;
+  preload::ChangedNames kept;
+  kept.assign(desk_->lasting);
+  desk_->has_marks = false;
+  inodes.each_named([&](const Inode& inode) {
+    const bool is_own = inode.being_written() || inode.number != inode.serial;
+    if (!is_own && (inode.handles == 0 || inode.entry.sealed)) return;
+    kept.add(name_mark_of(inode));
+    if (is_own) kept.add(preload::time_mark_of(inode.parent->entry.capability.object));
+    desk_->has_marks = true;
+  });
+  marks().assign(kept);
+  desk_->next_clearing =
+      began + kLeastClearingGap + (session_.loop().now() - began) * kGapForEachClearingTime;
 }
 
 void IndexFeeder::withhold(std::string_view name) {
@@ -52,7 +111,7 @@ void IndexFeeder::will_change(const Inode& parent, std::string_view name) {
 void IndexFeeder::will_change(const Inode& inode) {
   if (inode.parent) will_change(*inode.parent, inode.entry.name);
   if (inode.directory) mark(preload::time_mark_of(inode.entry.capability.object));
-  if (inode.id == FUSE_ROOT_ID) mark(preload::kRootEntryMark);
+  if (inode.id == FUSE_ROOT_ID) mark_for_good(preload::kRootEntryMark);
 }
 
 const CachedDirectory* IndexFeeder::cached(const Directory& directory) {
@@ -61,7 +120,7 @@ const CachedDirectory* IndexFeeder::cached(const Directory& directory) {
 
 // Null unless the caches still show the directory where this mount found it.
 IndexFeeder::Directory* IndexFeeder::find(const Inode& directory) {
-  if (!index_) return nullptr;
+  if (!index_ || (desk_ && !desk_->is_wanted)) return nullptr;
   std::vector<const Inode*> chain;
   const Inode* top = &directory;
   for (; top->parent && chain.size() < kDeepestHinted; top = top->parent.get()) chain.push_back(top);
@@ -110,6 +169,8 @@ void IndexFeeder::copy_time(const Directory& directory) {
 void IndexFeeder::looked_up(const Inode& parent, const std::string& name) {
   Directory* directory = find(parent);
   if (directory == nullptr) return;
+  // A reader that starts in this directory relies on its entry too, which root's lookups never read.
+  if (desk_ && parent.parent) session_.leases().use(group_of(parent.parent->entry.capability.object));
   copy_time(*directory);
   copy_all_names(parent, *directory);
   if (const Directory* child = copy_name(parent, *directory, name)) copy_time(*child);

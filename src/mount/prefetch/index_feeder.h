@@ -1,6 +1,8 @@
 // One mount's part in a shared index. What its job had to ask FUSE for is copied there from the node's name
 // cache, and all of a directory's names once that would cost less than the requests made so far. So the first
 // use of each directory reaches the mount, which is how profiles learn of it.
+//
+// A workstation's programs stand in for the job. Nothing is copied until one of them has asked for the index.
 #pragma once
 
 #include <memory>
@@ -18,7 +20,7 @@ namespace wick::mount {
 class IndexFeeder {
  public:
   // With no index, it does nothing.
-  IndexFeeder(const Client& client, std::shared_ptr<IndexWriter> index);
+  IndexFeeder(const Client& client, std::shared_ptr<IndexWriter> index, bool for_job = true);
   IndexFeeder(const IndexFeeder&) = delete;
   IndexFeeder& operator=(const IndexFeeder&) = delete;
   ~IndexFeeder();
@@ -43,21 +45,39 @@ class IndexFeeder {
   // From now on the job asks the mount about this name in every directory, unless it is a directory's.
   void withhold(std::string_view name);
   // From now on the job asks the mount about the file with this stored number, under whatever name.
-  void renumbered(uint64_t serial) { mark(preload::number_mark_of(serial)); }
+  void renumbered(uint64_t serial) { mark_for_good(preload::number_mark_of(serial)); }
+
+  // These three do nothing for a job.
+  std::optional<preload::IndexOffer> offer();
+  // It is a lookup that shows an open file what another machine has added, so those must reach the mount.
+  void will_open(const Inode& file);
+  // A workstation's marks would otherwise come to cover every name. Now and then, this keeps only those that
+  // the inodes still need. No request may be in progress, since its change may not show in an inode yet.
+  void clear_marks(const Inodes& inodes);
 
  private:
   using Directory = IndexWriter::Directory;
+
+  struct Desk {
+    bool is_wanted = false;
+    bool has_marks = false;  // Other than the lasting ones.
+    Instant next_clearing = {};
+    preload::ChangedNames lasting = {};
+  };
 
   const CachedDirectory* cached(const Directory& directory);
   Directory* find(const Inode& directory);
   Directory* copy_name(const Inode& inode, Directory& directory, const std::string& name);
   void copy_all_names(const Inode& inode, Directory& directory);
   void copy_time(const Directory& directory);
+  preload::ChangedNames& marks();
   void mark(uint32_t mark);
+  void mark_for_good(uint32_t mark);
 
   Session& session_;
   std::shared_ptr<IndexWriter> index_;
   size_t job_page_;
+  std::unique_ptr<Desk> desk_;
 };
 
 }  // namespace wick::mount

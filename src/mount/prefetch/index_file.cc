@@ -28,7 +28,9 @@ size_t block_size(size_t size) {
 // Every page is reserved before it is used, since touching one that the system cannot give would kill the
 // node.
 Result<std::unique_ptr<IndexFile>> IndexFile::create(int folder, std::string name, size_t most_bytes) {
-  Descriptor file(openat(folder, name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  Descriptor file(folder == kNoFolder
+                      ? memfd_create(name.c_str(), MFD_CLOEXEC)
+                      : openat(folder, name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return system_error("cannot make a shared index");
   const size_t mapped = kHeapStart + round_up(std::min(most_bytes, kLargestHeap), kPageSize);
   void* memory = MAP_FAILED;

@@ -19,10 +19,13 @@ class IndexFile {
   using Table = preload::Table;
 
   // Makes the file in `folder`, and removes it when destroyed. Its heap may grow to `most_bytes`.
+  // With no folder, it is in none, and ends with this process.
+  static constexpr int kNoFolder = -1;
   static Result<std::unique_ptr<IndexFile>> create(int folder, std::string name, size_t most_bytes);
   ~IndexFile();
 
   const std::string& name() const { return name_; }
+  int descriptor() const { return file_.get(); }
   size_t heap_size() const { return used_ - preload::kHeapStart; }
   preload::Heap heap() const { return {memory_, used_}; }
   template <typename Record>

@@ -40,6 +40,18 @@ std::shared_ptr<mount::IndexWriter> SharedIndexes::for_root(const Capability& ro
   return index;
 }
 
+std::shared_ptr<mount::IndexWriter> SharedIndexes::for_desk(Session& session, const Capability& root) {
+  struct Own {
+    explicit Own(Session& session) : indexes(session, mount::IndexFile::kNoFolder) {}
+
+    SharedIndexes indexes;
+    std::shared_ptr<mount::IndexWriter> index;
+  };
+  const auto own = std::make_shared<Own>(session);
+  own->index = own->indexes.for_root(root);
+  return {own, own->index.get()};
+}
+
 size_t SharedIndexes::most_bytes() const { return session_.options().name_cache_bytes / kDensity; }
 
 void SharedIndexes::drop_unused() {

@@ -17,6 +17,8 @@ class SharedIndexes final : public LeasedCache {
 
   // Null if none can be made, which only makes the job slower.
   std::shared_ptr<mount::IndexWriter> for_root(const Capability& root);
+  // The same for a workstation's mount, which shares its index with no other.
+  static std::shared_ptr<mount::IndexWriter> for_desk(Session& session, const Capability& root);
 
   void forget(uint64_t object, std::string_view name) override;
   void forget_group(GroupId group) override;
