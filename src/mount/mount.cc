@@ -41,7 +41,9 @@ class FuseMount final : public Mount {
     tree.outputs.declare(outputs, mounts);
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
-    if (isolated) tree.drafts.isolate(tree.behind);
+    if (!isolated) return;
+    tree.drafts.isolate(tree.behind);
+    tree.linux_names.begin(tree.client);
   }
 
   bool lets_output_pass() override {
@@ -69,6 +71,7 @@ class FuseMount final : public Mount {
  private:
   void on_request(const fuse_in_header& header) {
     ++*requests_;
+    dispatcher_->tree.linux_names.note_request(header);
     if (latest_request_ != nullptr && header.unique > *latest_request_) *latest_request_ = header.unique;
     asked_ = true;
     if (dispatcher_->threads.size() == 0) dispatcher_->tree.index.clear_marks(dispatcher_->tree.inodes);

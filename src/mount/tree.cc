@@ -45,6 +45,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
       publisher(client, committer, inodes, kernel_cache, options.for_job),
       drafts(client, processes, connection, inodes, publisher, kernel_turns, outputs, options.for_job),
+      linux_names(processes, outputs, Descriptor(options.returners_descriptor)),
       index(client, index_for(user, options), options.for_job),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };

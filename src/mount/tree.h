@@ -11,6 +11,7 @@
 #include "mount/files/patient_reads.h"
 #include "mount/files/retries.h"
 #include "mount/freshness/kernel_cache.h"
+#include "mount/freshness/linux_names.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/makers.h"
@@ -59,6 +60,7 @@ struct Tree {
   // name groups.
   PatientReads read_bytes{client};
   EntryReplies replies{client.session, inodes, kernel_cache, outputs};
+  LinuxNames linux_names;
   Retries retries{loop, client.timeout};
   OpenChanges open_changes{loop};
   IndexFeeder index;

@@ -11,6 +11,9 @@
 
 namespace wick::process {
 
+// A command that has this variable is the holder of its gate's `KeptNames`.
+inline constexpr const char* kKeepsNames = "KEEPS_NAMES";
+
 // What a fake command can see and do.
 class FakeProcess {
  public:

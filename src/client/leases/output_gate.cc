@@ -1,19 +1,35 @@
 #include "client/leases/output_gate.h"
 
+#include "client/leases/kept_names.h"
+
 namespace wick {
 
-OutputGate::OutputGate(Session& session)
-    : session_(session), clock_stop_(session.loop(), [this](const ClockStop& stop) {
+OutputGate::OutputGate(Session& session, Run run)
+    : session_(session), run_(run), clock_stop_(session.loop(), [this](const ClockStop& stop) {
         if (stop.leased && state_ == State::running) state_ = State::shut;
       }) {}
 
-Result<void> OutputGate::pass(Instant deadline) {
-  if (needs_check() && !session_.kernel().verify_clock(deadline))
-    return fail(Code::unavailable, "no server answers");
-  return pass_but_for_clock();
+std::shared_ptr<KeptNames> OutputGate::let_names_be_kept(const Client& client) {
+  WICK_CHECK(state_ == State::open);
+  if (run_ == Run::first) kept_names_ = std::make_shared<KeptNames>(client);
+  return kept_names_;
 }
 
-Result<void> OutputGate::pass_but_for_clock() const {
+bool OutputGate::may_run_again() const { return kept_names_ && !kept_names_->is_sound(); }
+
+bool OutputGate::shut() const { return state_ == State::shut || (kept_names_ && kept_names_->is_stale()); }
+
+// The names are settled by this machine's clock, so that is checked after them.
+Result<void> OutputGate::pass(Instant deadline) {
+  WICK_TRY(pass_but_for_clock(deadline));
+  if (needs_check() && !session_.kernel().verify_clock(deadline))
+    return fail(Code::unavailable, "no server answers");
+  return pass_but_for_clock(deadline);
+}
+
+Result<void> OutputGate::pass_but_for_clock(Instant deadline) {
+  // The copy outlasts a replacement during the wait.
+  if (const std::shared_ptr<KeptNames> names = kept_names_) WICK_TRY(names->settle(deadline));
   if (shut()) return fail(Code::fenced, "the machine was paused, so the job may have read stale names");
   return {};
 }

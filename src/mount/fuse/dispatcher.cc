@@ -19,6 +19,7 @@
 #include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
+#include "mount/fuse/returns.h"
 #include "mount/fuse/set_ids.h"
 #include "mount/outputs/output_guard.h"
 #include "protocol/saving.h"
@@ -174,11 +175,28 @@ void fence_draft(Tree& tree, const Request& request, const InodeRef& inode) {
   tree.locks.fence_draft(*inode, request.thread());
 }
 
+std::shared_ptr<void> note_locked(Tree& /*tree*/, const auto& /*other*/) { return nullptr; }
+std::shared_ptr<void> note_locked(Tree& tree, const Place& place) {
+  return std::shared_ptr<void>(new auto(tree.kernel_cache.lock_held(place.parent)));
+}
+
+// A change or a lock shows the job to others, so Linux must first give its names back.
+Result<void> settle_names(Tree& tree, const auto&... arguments) {
+  if (tree.linux_names.is_settled()) return {};
+  const std::vector<std::shared_ptr<void>> locked = {note_locked(tree, arguments)...};
+  return tree.linux_names.settle();
+}
+
+bool is_from_returner(fuse_req_t raw) {
+  return dispatcher(raw).tree.linux_names.is_returner(fuse_req_ctx(raw)->pid);
+}
+
 // As `start`, for a request that may change the places and inodes among its arguments.
 template <typename Operation, typename... Arguments>
 void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
+    WICK_TRY(settle_names(tree, rest...));
     const Finally fence([&] { (fence_draft(tree, request, rest), ...); });
     const auto attempt = [&]() -> Result<void> {
       WICK_TRY(before_change(tree, rest...));
@@ -326,6 +344,14 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
 }
 
 void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+  if (is_from_returner(raw)) {
+    Dispatcher& owner = dispatcher(raw);
+    Request request(owner.tree.loop, owner.tree.processes, raw);
+    const uint64_t handle = new_handle(owner.tree, request.thread());
+    const auto listing = std::make_shared<ReturnListing>(inode_at(raw, id));
+    if (request.answer_with(fuse_open_out{.fh = handle})) owner.listings[handle] = listing;
+    return;
+  }
   const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request, const InodeRef& inode) {
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
     const uint64_t handle = new_handle(tree, request.thread());
@@ -373,7 +399,8 @@ LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
 }
 
 void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
-  const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) {
+  const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+    WICK_TRY(settle_names(tree));
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));
@@ -386,6 +413,7 @@ Result<void> confirm_locks(Tree& tree, Request& request, const InodeRef& file) {
 Result<void> lock_folder(Tree& tree, Request& request, const InodeRef& folder, LockCall call) {
   const std::string success(sizeof(fuse_ioctl_out), '\0');
   call.success = success;
+  WICK_TRY(settle_names(tree));
   WICK_TRY(tree.locks.set(request, folder, call));
   request.answer(success);
   return {};
@@ -412,6 +440,11 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
     if (dispatcher(raw).tree.kernel_turns.takes_lookup(raw, parent, name)) return;
+    const auto take_back = [](Tree& tree, Request& request, const InodeRef& folder, const std::string& name) {
+      return answer_returner(tree, request, *folder, name) ? Result<void>()
+                                                           : lookup(tree, request, folder, name);
+    };
+    if (is_from_returner(raw)) return start(raw, take_back, inode_at(raw, parent), std::string(name));
     start_on_path(raw, lookup, inode_at(raw, parent), std::string(name));
   };
   on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
@@ -419,6 +452,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     fuse_reply_none(raw);
   };
   on.getattr = [](fuse_req_t raw, Id id, fuse_file_info* file) {
+    if (is_from_returner(raw)) return static_cast<void>(fuse_reply_err(raw, ESTALE));
     const auto describe = [by_handle = file != nullptr,
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {

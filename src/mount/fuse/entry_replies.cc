@@ -24,16 +24,19 @@ uint64_t EntryReplies::attributes_timeout(const Inode& inode) const {
   return may_change_unseen ? 0 : kUnchangingFor / 1s;
 }
 
-fuse_entry_out EntryReplies::describe(const InodeRef& inode) {
-  if (!inode) return {};
+fuse_entry_out EntryReplies::describe(const InodeRef& inode, bool is_kept) {
+  const uint64_t timeout = is_kept ? kUnchangingFor / 1s : 0;
+  if (!inode) return {.entry_valid = timeout};
   inodes_.remember(inode);
   kernel_cache_.limit_inodes(most_inodes_);
-  return {.nodeid = inode->id, .attr_valid = attributes_timeout(*inode), .attr = inodes_.attributes(*inode)};
+  return {.nodeid = inode->id,
+          .entry_valid = timeout,
+          .attr_valid = attributes_timeout(*inode),
+          .attr = inodes_.attributes(*inode)};
 }
 
-bool EntryReplies::answer(Request& request, const InodeRef& inode, bool is_final) {
-  fuse_entry_out out = describe(inode);
-  if (is_final) out.entry_valid = kUnchangingFor / 1s;
+bool EntryReplies::answer(Request& request, const InodeRef& inode, bool is_kept) {
+  const fuse_entry_out out = describe(inode, is_kept);
   const bool taken = request.answer_with(out);
   if (!taken) inodes_.forget(out.nodeid, 1);
   return taken;

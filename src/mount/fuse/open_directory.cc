@@ -13,10 +13,11 @@ size_t ListingReply::record_size(std::string_view name, bool plus) {
   return (plus ? sizeof(fuse_entry_out) : 0) + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
 }
 
-void ListingReply::add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next) {
+void ListingReply::add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next,
+                       bool is_kept) {
   char* record = bytes_.data() + std::exchange(used_, used_ + record_size(entry.name, plus_));
   if (inode) {
-    new (record) fuse_entry_out(tree_.replies.describe(inode));
+    new (record) fuse_entry_out(tree_.replies.describe(inode, is_kept));
     given_.push_back(inode->id);
   }
   if (plus_) record += sizeof(fuse_entry_out);

@@ -2,6 +2,8 @@
 
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/open_files.h"
+#include "mount/fuse/permissions.h"
+#include "mount/fuse/sealed.h"
 #include "protocol/prefill.h"
 
 namespace wick::mount {
@@ -9,6 +11,7 @@ namespace wick::mount {
 Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, size_t size, bool plus) {
   if (!plus) return {};
   const auto lock = tree.kernel_cache.lock_held(directory_);
+  const bool is_final = lies_in_sealed_tree(*directory_);
   std::deque<std::string>& waiting = tree.inputs.to_prefill(*directory_);
   std::vector<InodeRef> answers;
   for (size_t used = 0; !waiting.empty();) {
@@ -23,12 +26,16 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
     to_be_read_.push_back(found);
     answers.push_back(std::move(found));
   }
+  // A folder can be listed without the right to search it.
+  const bool may_search = refusal_by_mode(tree, request, *directory_, X_OK) == 0;
   ListingReply reply(tree, request, size, plus);
   const uint64_t next = waiting.empty() ? kMoreToPrefill + 1 : kMoreToPrefill;
   for (const InodeRef& file : answers) {
     // Finding a name can block, and the ones before it may have changed meanwhile.
-    if (file->parent == directory_ && !file->superseded && reply.has_room_for(file->entry.name))
-      reply.add(file->entry, file->number, file, next);
+    if (file->parent != directory_ || file->superseded || !reply.has_room_for(file->entry.name)) continue;
+    const Place place = {directory_, file->entry.name};
+    reply.add(file->entry, file->number, file, next,
+              may_search && (is_final || tree.linux_names.lets_keep(request.thread(), place, file)));
   }
   tree.loop.counter("mount_prefilled_names_total") += std::ssize(answers);
   reply.send();

@@ -34,6 +34,7 @@ class StatColumns {
   // This is also 0 if Linux hides the process's exit code from the mount.
   int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
   Duration run_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * (at(14) + at(15)); }
+  Duration user_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * at(14); }
   Duration start_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * at(22); }
 
  private:
@@ -145,11 +146,17 @@ ThreadState Processes::state_of(pid_t thread) const {
   return status.contains("\nState:\tD") ? ThreadState::blocked : ThreadState::at_rest;
 }
 
-std::optional<Duration> Processes::run_time(pid_t thread) const {
+// Linux shows where a thread sleeps only once it has left its core, and only to those who may inspect it.
+bool Processes::is_surely_at_rest(pid_t thread) const {
+  const bool has_left_core = folder_->read(thread, "wchan") != "0" || !folder_->may_inspect(thread);
+  return has_left_core && state_of(thread) == ThreadState::at_rest;
+}
+
+std::optional<Duration> Processes::run_time(pid_t thread, Mode mode) const {
   const auto stat = std::make_shared<std::string>();
   const auto look = [=, proc = folder_] { *stat = proc->read(thread, fmt::format("task/{}/stat", thread)); };
   if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || stat->empty()) return std::nullopt;
-  return StatColumns(*stat).run_time();
+  return mode == Mode::user ? StatColumns(*stat).user_time() : StatColumns(*stat).run_time();
 }
 
 }  // namespace wick::mount

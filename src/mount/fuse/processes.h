@@ -63,8 +63,11 @@ class Processes {
   // programs count on that.
   bool told_to_end(pid_t thread) const;
   ThreadState state_of(pid_t thread) const;
+  // Unlike that, it is not misled by a thread that was about to sleep, and will find that it need not.
+  bool is_surely_at_rest(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.
-  std::optional<Duration> run_time(pid_t thread) const;
+  enum class Mode : uint8_t { any, user };
+  std::optional<Duration> run_time(pid_t thread, Mode mode = Mode::any) const;
 
   LinuxLoop& loop() const { return loop_; }
   // Shared with searches that run on threads of their own.

@@ -64,6 +64,7 @@ enum ReadyDescriptor : uint8_t {
   kFuse,
   kLister,
   kTurns,
+  kReturners,
   kProc,
   kPlan,
   kGate,
