@@ -41,6 +41,7 @@ What remains is the path above the tree, here four requests of each walk, and th
 | `git status` | 8,291 | 885 |
 | Imports | 5,794 | 1,571 |
 | Imports from a sealed tree | 4,203 | 1,041 |
+| `gcc -E` of `Python.h`, with `-isystem ../include` | 3,230 | 385 |
 
 What is left is opens, of files and of folders, each with its path. The index is a job's, with these differences:
 
@@ -55,6 +56,9 @@ What is left is opens, of files and of folders, each with its path. The index is
 
 At first sealed imports were *worse* with the index than plain ones, at 2,650. Linux had kept those names, so no lookup came to copy them. An open now does.
 And a process that sat in a folder lost the index after a third of a second, if root ran the mount: nothing renewed the lease on that folder's own entry.
+
+The first version left `realpath` and every path that begins with `..` to the mount, and so saved the compiler only 150 requests. It now answers the first if the folder's path
+is real, and the second if the index has the same parents as Linux.
 
 It is not preloaded by default, since only the user's profile or the administrator can do that, and a library in every program is theirs to choose.
 

@@ -27,6 +27,7 @@ IMPORT = f"{sys.executable} -BS -c 'import {MODULES}; print(json.__file__.split(
 CASES = {
     "ls -l": "ls -lR --time-style=+ source/lib | grep -c py",
     "git status": f"{GIT} --no-optional-locks -C source status --porcelain",
+    "preprocess": "cd source/lib; echo '#include <Python.h>' | gcc -E -P -I. -isystem ../include - | cksum",
     "imports": f"PYTHONPATH=$PWD/source/lib {IMPORT}",
     "sealed imports": f"PYTHONPATH=$PWD/sealed/lib {IMPORT}",
 }
@@ -52,6 +53,7 @@ def fill(local: Path, mounted: Path) -> None:
     shell("tar -C $1 -c --exclude=site-packages --exclude=test --exclude='*.opt-?.pyc' "
           "--exclude='config-*' . | tar -C source/lib -x; cp -a source sealed",
           local, Path(sysconfig.get_path("stdlib")))
+    run("cp", "-r", sysconfig.get_path("include"), local / "source/include")
     run(WICK, "mkdir", "-p", "/show/artist")
     run(WICK, "put", "-r", local / "source", "/show/artist/source")
     run(WICK, "seal", "/show/artist/source", "/show/artist/sealed")

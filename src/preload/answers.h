@@ -86,8 +86,6 @@ class Question {
   // Linux follows the leading dots, since only it knows the parents of the job's directory.
   Origin climb(std::string_view& path) {
     constexpr std::string_view kClimbs = "../../../../../../../../";
-    // Only the mount can tell whether another machine has moved that directory.
-    if (kOnDesk && path.starts_with("../")) return {};
     for (climb_ = kClimbs.end(); path.starts_with("../") && climb_ != kClimbs.begin(); climb_ -= 3)
       path.remove_prefix(3);
     return {job_view.directory_inode(directory_, climb_)};
@@ -99,6 +97,11 @@ class Question {
     if (origin.inode == 0 || !job_view.prepare()) return;
     path.remove_prefix(origin.mount.size());
     reader_.emplace(job_view.reader([](std::string_view link) { return job_view.mount_of(link); }, trail));
+    // Another machine may have moved that directory. A job often works in one that the index does not have.
+    if (const size_t steps = std::strlen(climb_) / 3;
+        kOnDesk && steps > 0 &&
+        !reader_->climbs_to(job_view.directory_inode(directory_, ""), steps, origin.inode))
+      return;
     kind_ = reader_->follow(origin, path, last);
   }
 
@@ -193,8 +196,7 @@ inline Answer<ssize_t> answer_readlink(int directory, const char* path, char* ou
 // As in glibc, a relative path is taken to follow the working directory's, and after an absence the caller's
 // buffer has the path up to the missing name.
 inline Answer<char*> answer_realpath(const char* path, char* out) {
-  // A workstation's folder may be named by a symlink.
-  if (kOnDesk || readable_path(path).empty()) return {};
+  if (readable_path(path).empty()) return {};
   std::array<char, PATH_MAX> absolute;
   if (path[0] != '/') {
     const int saved = errno;
@@ -211,7 +213,7 @@ inline Answer<char*> answer_realpath(const char* path, char* out) {
   const bool absent = question.is_absent();
   if (!absent && !(question.seems_present() && question.holds())) return {};
   const std::string_view trail = question->trail();
-  if (trail.empty()) return {};
+  if (trail.empty() || !job_view.has_real_paths()) return {};
   if (out == nullptr && !absent) out = static_cast<char*>(malloc(trail.size() + 1));
   if (out != nullptr) *std::ranges::copy(trail, out).out = '\0';
   if (absent) errno = ENOENT;

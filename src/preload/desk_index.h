@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -56,6 +57,17 @@ inline bool may_be_covered(const struct statx& root) {
     is_covered |= std::count(own.begin(), own.begin() + count, line[1]) > 0;
   };
   return !each_mount(note_own) || count > own.size() || !each_mount(note_inside) || is_covered;
+}
+
+// Whether the absolute path has no symlink, dots or doubled slash.
+inline bool is_real_path(const char* path) {
+  const std::string_view text = path;
+  if (text.contains("//") || text.contains("/./") || text.contains("/../") || text.ends_with("/.") ||
+      text.ends_with("/.."))
+    return false;
+  open_how how = {.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  const long opened = syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how);
+  return opened >= 0 && syscall(SYS_close, opened) == 0;
 }
 
 // Gives a descriptor and the mount's page, or -1.

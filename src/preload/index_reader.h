@@ -118,6 +118,18 @@ class IndexReader {
     }
   }
 
+  // Whether that many `..` lead from one directory to the other. It comes before `follow`.
+  bool climbs_to(uint64_t from, size_t steps, uint64_t to) {
+    if (!start_at({from})) return false;
+    for (; steps > 0; --steps) {
+      const auto directory = heap_.read<DirectoryRecord>(found_.directory);
+      if (directory.parent == 0 || changed_.may_have(directory.entry_mark)) return false;
+      rely_on(directory.entry_group);
+      arrive_at(heap_.read<DirectoryRecord>(directory.parent).entry);
+    }
+    return found_.inode == to;
+  }
+
   // These describe what `follow` has found.
   const NameRecord& found() const { return found_; }
   std::string_view mount() const { return mount_; }

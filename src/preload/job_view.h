@@ -78,7 +78,9 @@ class JobView {
     return state_ == State::mapped;
   }
 
-  // These two need `prepare`. The device and the owner are the same for every file.
+  // These three need `prepare`. A workstation's folder may be named by a symlink.
+  bool has_real_paths() const { return !kOnDesk || is_folder_real_; }
+  // The device and the owner are the same for every file.
   const struct statx& common() const { return common_; }
   IndexReader reader(IndexReader::FindMount* find_mount, Trail trail) {
     char* mapping = mapping_;
@@ -119,6 +121,7 @@ class JobView {
     if (size_t page = 0; kOnDesk) {
       const int descriptor = open_desk_index(desk_folder(), common_, page);
       job_page_ = page;
+      is_folder_real_ = descriptor >= 0 && is_real_path(desk_folder());
       return descriptor;
     }
     // Linux may not have asked the mount for the root's owner yet.
@@ -150,6 +153,7 @@ class JobView {
   std::atomic<State> state_ = State::untried;
   std::atomic<char*> mapping_ = nullptr;
   struct statx common_ = {};
+  bool is_folder_real_ = false;
 };
 
 inline constinit JobView job_view;

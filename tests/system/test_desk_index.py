@@ -127,8 +127,11 @@ class DeskIndex(MountTest):
     def test_dots_do_not_lead_to_the_old_parent_of_a_moved_folder(self):
         shell("mkdir -p old/here new; echo old > old/file", self.b)
         look = self.looker("env", "-C", "old/here")
-        self.until_indexed(look, self.a / "old/file", "4")
+        look("absent")
+        self.until_indexed(look, "../file", "4")
+        self.until_indexed(look, "../../old/file", "4")
         os.rename(self.b / "old/here", self.b / "new/here")
+        self.until_indexed(look, self.a / "old/file", "4")
         self.assertEqual(look("../file"), "OSError mount")
 
     @unittest.skipUnless(os.geteuid() == 0, "it mounts a file system")

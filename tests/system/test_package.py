@@ -81,6 +81,13 @@ class Packages(unittest.TestCase):
         script = f"exec > >(exec python3 -c '{program}'); echo whole"
         self.assertEqual(self.as_user("wick", "run", "--", "bash", "-c", script), "whole\n")
 
+    def test_a_plain_users_program_maps_their_mounts_index(self) -> None:
+        look = "import os; os.stat('program.c'); print('memfd:index' in open('/proc/self/maps').read())"
+        self.start_nodes("sh", "-ec", f"""mkdir studio; wick mount studio; trap 'wick unmount studio' EXIT
+            env -C studio WICK_INDEX=$PWD/studio LD_PRELOAD=$PWD/usr/lib/wick/wick-desk.so \\
+                python3 -c "{look}" > mapped""")
+        self.assertEqual((self.home / "mapped").read_text(), "True\n")
+
     def test_the_dashboard_starts(self) -> None:
         script = "timeout --preserve-status 5 wick web --port 0"
         self.assertRegex(self.as_user("sh", "-c", script), r"^http://127.0.0.1:\d+/#token=")
