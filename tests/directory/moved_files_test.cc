@@ -70,5 +70,29 @@ TEST(MovedFiles, EachHasOneNameOnceItsAttemptIsFenced) {
   EXPECT_GT(put_back, 0);
 }
 
+// The refused try to put it back is a transaction, which holds the move's record for a moment more.
+TEST(MovedFiles, OneWhoseNameIsTakenInAnotherGroupDoesNotHoldUpTheFence) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability queue = names.make("/queue");
+    must(names.write({queue, {"file"}}, "moved"));
+    Client job = cluster.client();
+    job.login.fence = Fence{.processor = 9, .slot = 0, .epoch = 1};
+    const WayBack way = {.id = 1, .root = job.login.root, .folders = {{"queue", 0755}}};
+    const NameChange removal{"file", Removal::not_directory, {.renamed = true, .way_back = way}};
+    must(Names(job).change(queue, {&removal, 1}));
+    Capability remade = queue;
+    while (group_holding(remade) == group_holding(queue)) {
+      must(names.unlink({job.login.root, {"queue"}}));
+      remade = names.make("/queue");
+    }
+    must(names.write({remade, {"file"}}, "newer"));
+
+    const Fence next{.processor = 9, .slot = 0, .epoch = 2};
+    EXPECT_TRUE(
+        raise_fences(job.session, cluster.keys().server_pass(), {&next, 1}, cluster.loop().now() + 30s));
+    EXPECT_EQ(must(names.read({remade, {"file"}})), "newer");
+  });
+}
+
 }  // namespace
 }  // namespace wick::test

@@ -73,7 +73,8 @@ Result<void> put_back(NameGroup& names, uint64_t id, const MovedFile& moved) {
   stored::Step& step = *command.mutable_perform()->add_steps();
   step.set_object(settling_object(names.id()));
   step.mutable_settle()->add_ids(id);
-  WICK_TRY(names.commit(std::move(command)));
+  // The refused try may have been a transaction that still holds the record, and so would every later one.
+  WICK_TRY(names.persist([&] { return names.commit(command); }));
   return {};
 }
 
