@@ -14,8 +14,8 @@ ROWS = [
     ["kernel"],
     ["protocol", "shards"],
     ["replica", "client"],
-    ["servers/common", "preload"],
-    ["servers/storage"],
+    ["servers/common", "preload", "mount/names"],
+    ["servers/storage", "mount/files"],
     ["servers/locate", "servers/directory", "servers/catalogue", "servers/process", "servers/run", "mount"],
     ["node"],
     ["admin"],
@@ -26,8 +26,12 @@ ROWS = [
 ROW_OF = {layer: number for number, row in enumerate(ROWS) for layer in row}
 
 # What programs link must not use what only servers need, even from an earlier row.
-CLIENT_SIDE = {"client", "preload", "mount", "python"}
+CLIENT_SIDE = {"client", "preload", "mount/names", "mount/files", "mount", "python"}
 SERVER_SIDE = {"shards", "replica"}
+
+# The mount's core runs in the simulator too, so it reaches Linux only through its own interfaces.
+SIMULATED = {"mount/names", "mount/files"}
+REAL_LINUX = re.compile(r"platform/linux/|wick/linux_loop|preload/|fuse|linux/|syslog|thread$|future$|filesystem$")
 
 # The layers of the headers in include/wick. The rest are the client's.
 PUBLIC = {
@@ -61,6 +65,8 @@ def problems(path: Path, name: str) -> Iterator[str]:
             yield f"{path}:{number}: name {found[1]} from the top of src"
         elif used and used != layer and ROW_OF[used] >= ROW_OF[layer]:
             yield f"{path}:{number}: {layer} may not use {used}"
+        elif layer in SIMULATED and REAL_LINUX.match(found[1]):
+            yield f"{path}:{number}: {layer} may not use {found[1]}, which the simulator lacks"
         elif layer in CLIENT_SIDE and used in SERVER_SIDE:
             yield f"{path}:{number}: {layer} may not use {used}, which only servers link"
         elif used and name.startswith("wick/") and not found[1].startswith("wick/") and not generated:

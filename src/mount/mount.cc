@@ -42,7 +42,7 @@ class FuseMount final : public Mount {
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
     if (!isolated) return;
-    tree.drafts.isolate(tree.behind);
+    tree.sink.isolate();
     tree.linux_names.begin(tree.client);
   }
 

@@ -1,7 +1,7 @@
 #include "mount/tree.h"
 
 #include "client/claims/claimant.h"
-#include "mount/files/followers.h"
+#include "mount/fuse/last_resorts.h"
 
 namespace wick::mount {
 namespace {
@@ -20,7 +20,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       processes(loop, options.proc_descriptor, options.for_job, device),
       inodes(user.login.root, options.uid, options.gid),
       kernel_cache(loop, inodes, connection.session()),
-      kernel_turns(processes, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
+      kernel_turns(loop, inodes, Descriptor(options.turns_descriptor)),
       client(Claimant::for_client({user.session, user.login, user.timeout, &kernel_cache})),
       claimed(client, {.commit =
                            [this](const ClaimedDirectory& directory) {
@@ -43,21 +43,15 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                     }),
       committer(client, claimed, claimed_names,
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
-      publisher(client, committer, inodes, kernel_cache, options.for_job),
-      drafts(client, processes, connection, inodes, publisher, kernel_turns, outputs, options.for_job),
+      core(client, {pages, processes, connection, sink, last_resorts(loop)}, inodes, committer),
       linux_names(processes, outputs, Descriptor(options.returners_descriptor)),
       index(client, index_for(user, options), options.for_job),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
-  drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };
   publisher.on_saved = [this, tell_drafts = publisher.on_saved](Inode& inode) {
     first_looks.note_save(inode);
     tell_drafts(inode);
   };
-  client.claimant->on_name_wanted = std::bind_front(&Drafts::show_reserved, &drafts);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
-  inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
 }
-
-Tree::~Tree() { client.claimant->on_name_wanted = nullptr; }
 
 }  // namespace wick::mount

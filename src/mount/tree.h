@@ -5,13 +5,12 @@
 #include "client/claims/name_reserver.h"
 #include "mount/behind/behind.h"
 #include "mount/behind/occupied_directories.h"
-#include "mount/files/drafts.h"
+#include "mount/files/core.h"
 #include "mount/files/inodes.h"
 #include "mount/files/open_changes.h"
-#include "mount/files/patient_reads.h"
-#include "mount/files/retries.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/freshness/linux_names.h"
+#include "mount/freshness/linux_pages.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/makers.h"
@@ -20,6 +19,7 @@
 #include "mount/fuse/serving_processes.h"
 #include "mount/locks/locks.h"
 #include "mount/mount.h"
+#include "mount/outputs/declared_outputs.h"
 #include "mount/outputs/dropped_outputs.h"
 #include "mount/outputs/first_looks.h"
 #include "mount/outputs/moved_inputs.h"
@@ -28,6 +28,7 @@
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
 #include "mount/prefetch/playback.h"
+#include "mount/tree_sink.h"
 #include "mount/waits.h"
 #include "protocol/outage.h"
 
@@ -35,7 +36,6 @@ namespace wick::mount {
 
 struct Tree {
   Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Connection& connection);
-  ~Tree();
 
   LinuxLoop& loop;
   Connection& connection;
@@ -45,6 +45,7 @@ struct Tree {
   Makers makers{processes, inodes};
   KernelCache kernel_cache;
   KernelTurns kernel_turns;
+  LinuxPages pages{processes, kernel_cache, kernel_turns};
   Client client;
   ServingProcesses serving{client, processes};
   ClaimedDirectories claimed;
@@ -52,16 +53,18 @@ struct Tree {
   Committer committer;
   Playback playback{client};
   NameReserver reserver{client};  // For a workstation. A job claims its directories instead.
-  Publisher publisher;
   DeclaredOutputs outputs{client, committer};
-  Drafts drafts;
-  PatientReads read{client};
+  TreeSink sink{*this};
+  Core core;
+  Publisher& publisher = core.publisher;
+  Drafts& drafts = core.drafts;
+  Retries& retries = core.retries;
+  PatientReads& read = core.read;
   // Reads of bytes have their own patience, since a file whose two holders are cut off says nothing about the
   // name groups.
   PatientReads read_bytes{client};
   EntryReplies replies{client.session, inodes, kernel_cache, outputs};
   LinuxNames linux_names;
-  Retries retries{loop, client.timeout};
   OpenChanges open_changes{loop};
   IndexFeeder index;
   Inputs inputs;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "mount/fuse/connection.h"
+
 namespace wick::mount {
 namespace {
 

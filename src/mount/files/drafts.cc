@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "mount/behind/behind.h"
 #include "mount/files/footing.h"
 #include "protocol/outage.h"
 
@@ -24,21 +23,21 @@ bool is_inside(const Inode& inode, const Inode& directory) {
 
 }  // namespace
 
-Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
-               Publisher& publisher, KernelTurns& kernel_turns, DeclaredOutputs& outputs, bool for_job)
+Drafts::Drafts(const Client& client, const Surroundings& around, const Inodes& inodes, Publisher& publisher,
+               Turns& turns)
     : client_(client),
       loop_(client.session.loop()),
-      processes_(processes),
+      processes_(around.processes),
       inodes_(inodes),
       publisher_(publisher),
-      kernel_turns_(kernel_turns),
-      outputs_(outputs),
-      releases_(loop_, connection),
-      bare_releases_(loop_, connection),
-      failures_(processes.loop(), client, for_job),
+      pages_(around.pages),
+      sink_(around.sink),
+      releases_(loop_, around.requests),
+      bare_releases_(loop_, around.requests),
+      failures_(client, around.resorts, processes_.for_job()),
       released_(loop_),
-      for_job_(for_job),
-      logs_(client, *this, publisher, kernel_turns) {
+      for_job_(processes_.for_job()),
+      logs_(client, *this, publisher, turns) {
   // A lookup that waits for the save holds the directory's lock, which the rest of the release needs.
   publisher.on_saved = [this](Inode& inode) {
     released_.notify_all();
@@ -46,15 +45,10 @@ Drafts::Drafts(const Client& client, const Processes& processes, Connection& con
   };
 }
 
-void Drafts::isolate(Behind& behind) {
-  behind_ = &behind;
-  behind.enable();
-}
-
 void Drafts::wait_for_releases() {
-  if (behind_ == nullptr) return;
+  if (!sink_.is_behind()) return;
   wait_for_releases_in_hand();
-  behind_->queue().flush();
+  sink_.flush();
 }
 
 void Drafts::wait_for_releases_in_hand() {
@@ -75,10 +69,10 @@ void Drafts::wait_for_closes() {
 
 void Drafts::wait_to_open(const Inode* inode) {
   releases_.wait_for_room();
-  if (behind_ != nullptr) behind_->queue().wait_for_room();
+  if (sink_.is_behind()) sink_.wait_for_room();
   while (inode != nullptr && inode->writing &&
          (inode->writing->closing || inode->writing->is(DraftState::queued))) {
-    inode->writing->closing ? static_cast<void>(released_.wait()) : behind_->queue().flush();
+    inode->writing->closing ? static_cast<void>(released_.wait()) : sink_.flush();
   }
 }
 
@@ -116,7 +110,7 @@ Writing& Drafts::open(Inode& inode, pid_t thread, int flags, uint64_t handle) {
   if (!inode.writing) inode.writing = std::make_shared<Writing>(inode.entry.size);
   Writing& writing = *inode.writing;
   WICK_CHECK(!writing.closing && !writing.is(DraftState::queued));
-  if (behind_ != nullptr) behind_->queue().uploads().cancel(inode);
+  if (sink_.is_behind()) sink_.cancel_upload(inode);
   if (writing.handles++ == 0) writing.is_log = writing.is_mappable = writing.has_been_saved = false;
   if (held_.erase(inode.id) > 0 && !writing.spoiled()) writing.become(DraftState::changed);
   open_.emplace(inode.id, inode.shared_from_this());
@@ -126,7 +120,7 @@ Writing& Drafts::open(Inode& inode, pid_t thread, int flags, uint64_t handle) {
   writing.has_appender |= appends;
   writing.is_mappable |= (flags & O_ACCMODE) == O_RDWR;
   logs_.watch();
-  if (appends || (inode.parent && inode.parent->id == FUSE_ROOT_ID)) kernel_turns_.prepare();
+  if (appends || (inode.parent && inode.parent->id == kRootId)) pages_.prepare_turns();
   return writing;
 }
 
@@ -149,7 +143,7 @@ InodeRef Drafts::edit_under_other_name(const Inode& parent, const Entry& entry) 
         inode->entry.name != entry.name && inode->entry.version != 0 &&
         inode->entry.version < entry.version && !writing.has_appender && !writing.replaces() &&
         !writing.closing && !writing.spoiled() && !is_declared(*inode) &&
-        !outputs_.covers({inode->parent, entry.name}))
+        !sink_.covers({inode->parent, entry.name}))
       return inode;
   }
   return nullptr;
@@ -204,7 +198,11 @@ Result<void> Drafts::sync_under_lock(Inode& inode) {
 Result<void> Drafts::wait_for_append(Inode& inode, Instant deadline) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing || !writing->appender || !may_publish(inode)) return {};
-  return kernel_turns_.run(inode, deadline, [&] { writing->appender.reset(); });
+  WICK_TRY(pages_.in_turn(inode, deadline, [&] {
+    writing->appender.reset();
+    return false;
+  }));
+  return {};
 }
 
 Result<Semaphore::Held> Drafts::take_turn_to_save(Inode& inode) {
@@ -216,7 +214,7 @@ Result<Semaphore::Held> Drafts::take_turn_to_save(Inode& inode) {
 }
 
 Result<void> Drafts::sync_in_turn(Inode& inode) {
-  if (inode.writing && inode.writing->is(DraftState::queued)) behind_->queue().flush();
+  if (inode.writing && inode.writing->is(DraftState::queued)) sink_.flush();
   if (!inode.writing) return {};
   if (inode.writing->handles > 0 && !inode.writing->closing && !is_declared(inode)) {
     inode.writing->forget_fate();
@@ -301,7 +299,7 @@ bool Drafts::is_lasting_log(const Writing& writing) const {
 }
 
 bool Drafts::is_declared(const Inode& inode) const {
-  return inode.parent && outputs_.holds({inode.parent, inode.entry.name});
+  return inode.parent && sink_.holds({inode.parent, inode.entry.name});
 }
 
 bool Drafts::may_publish(const Inode& inode) const {
@@ -310,9 +308,9 @@ bool Drafts::may_publish(const Inode& inode) const {
 }
 
 bool Drafts::awaits_first_line(const Inode& inode) const {
-  return outputs_.has_logs() && inode.unpublished() && inode.parent && inode.entry.version == 0 &&
-         inode.entry.size == 0 && !inode.writing->reservation && !inode.writing->is_wanted &&
-         outputs_.is_log({inode.parent, inode.entry.name});
+  return inode.unpublished() && inode.parent && inode.entry.version == 0 && inode.entry.size == 0 &&
+         !inode.writing->reservation && !inode.writing->is_wanted &&
+         sink_.is_log({inode.parent, inode.entry.name});
 }
 
 // If it `outlasts_outage`, a draft stays as it is when the servers cannot be reached.
@@ -333,7 +331,7 @@ void Drafts::hold(Inode& inode) {
   if (inode.writing->replaces() && !inode.writing->takes_name()) inode.writing->replace_any_version();
   inode.writing->become(DraftState::held);
   held_.emplace(inode.id, inode.shared_from_this());
-  if (behind_ != nullptr) behind_->queue().uploads().add(inode.shared_from_this());
+  if (sink_.is_behind()) sink_.begin_upload(inode);
 }
 
 void Drafts::hold_empty(Inode& inode) {
@@ -382,8 +380,7 @@ void Drafts::finish_open_files() {
     if (awaits_first_line(*inode)) Inodes::unlink(*inode);
   }
   // The queued changes may share a commit with the outputs, unless they could fail independently of them.
-  if (behind_ != nullptr && (!open_.empty() || !behind_->queue().has_only_claimed_changes()))
-    behind_->queue().flush();
+  if (sink_.is_behind() && (!open_.empty() || !sink_.has_only_claimed_changes())) sink_.flush();
   for (const InodeRef& inode : values_of(open_)) {
     const auto turn = take_turn(loop_, *inode);
     const Writing* writing = inode->writing.get();

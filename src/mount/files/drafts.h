@@ -8,27 +8,30 @@
 #include <memory>
 #include <optional>
 
+#include "mount/files/call.h"
 #include "mount/files/failures.h"
 #include "mount/files/growing_logs.h"
 #include "mount/files/privacy.h"
 #include "mount/files/publisher.h"
 #include "mount/files/releases.h"
-#include "mount/freshness/kernel_turns.h"
-#include "mount/outputs/declared_outputs.h"
+#include "mount/files/sink.h"
 
 namespace wick::mount {
 
-class Behind;
-class Request;
+// What the core needs of the machine on which it runs. All of it outlives the core.
+struct Surroundings {
+  Pages& pages;
+  const ProcessFacts& processes;
+  RequestQueue& requests;
+  Sink& sink;
+  LastResorts resorts;
+};
 
 class Drafts {
  public:
-  Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
-         Publisher& publisher, KernelTurns& kernel_turns, DeclaredOutputs& outputs, bool for_job);
+  Drafts(const Client& client, const Surroundings& around, const Inodes& inodes, Publisher& publisher,
+         Turns& turns);
 
-  // Call it for a job that can tell others of a close only by its output, its exit and its later changes.
-  // Those then wait for the releases before them, and under a claim its closes wait for nothing.
-  void isolate(Behind& behind);
   // Blocks until the earlier closes have been committed. An isolated job's changes of names wait here. The
   // caller must hold no inode's turn.
   void wait_for_releases();
@@ -64,11 +67,10 @@ class Drafts {
   // All of these block, and take the inode's turn.
   // `write` gives the offset at which the bytes are, or nothing for an append that was interrupted and
   // undone.
-  Result<std::optional<uint64_t>> write(Inode& inode, Request& request, const Write& write);
-  // False if the request was interrupted first. Without a handle, it can still be interrupted afterwards.
+  Result<std::optional<uint64_t>> write(Inode& inode, Call& call, const Write& write);
+  // False if the call was interrupted first. Without a handle, it can still be interrupted afterwards.
   // It cuts the file if either the draft or `saved_size` is longer.
-  Result<bool> truncate(Inode& inode, Request& request, uint64_t size, uint64_t handle,
-                        uint64_t saved_size = 0);
+  Result<bool> truncate(Inode& inode, Call& call, uint64_t size, uint64_t handle, uint64_t saved_size = 0);
   // For a file that has been written. If it is a declared database's write-ahead log, that gets a draft too.
   Result<void> tie_to_database(const Inode& log);
   Result<void> sync(Inode& inode);
@@ -157,23 +159,22 @@ class Drafts {
 
   Client client_;
   Loop& loop_;
-  const Processes& processes_;
+  const ProcessFacts& processes_;
   const Inodes& inodes_;
   Publisher& publisher_;
-  KernelTurns& kernel_turns_;
-  DeclaredOutputs& outputs_;
+  Pages& pages_;
+  Sink& sink_;
   Releases releases_;
   // An isolated job's releases of changes that no close has covered, as after `munmap`. They may have to
   // recall another job's claim, so no recall of this job's may wait for them.
   Releases bare_releases_;
-  Privacy privacy_{processes_};
+  Privacy privacy_{loop_, processes_};
   Failures failures_;
   std::map<uint64_t, InodeRef> open_;  // By id: those with handles for writing.
   std::map<uint64_t, InodeRef> held_;
   std::map<uint64_t, InodeRef> covered_;  // Open files whose closes may be covered.
   Signal released_;
   bool for_job_;
-  Behind* behind_ = nullptr;  // Set for an isolated job.
   bool stopped_ = false;
   bool connected_ = true;
   GrowingLogs logs_;

@@ -1,7 +1,6 @@
 // What a close or a release does with a draft.
 #include <ranges>
 
-#include "mount/behind/behind.h"
 #include "mount/files/drafts.h"
 
 namespace wick::mount {
@@ -47,10 +46,10 @@ Result<void> Drafts::save_at_close(Inode& inode, bool outlasts_outage) {
   if (!may_publish(inode) && !writing->lost_lock) return {};
   publisher_.stamp_if_late(inode);
   WICK_TRY(wait_for_append(inode, client_.deadline()));
-  if (behind_ != nullptr && !writing->close_covered) wait_for_releases_in_hand();
-  if (behind_ != nullptr && !writing->lost_lock && may_publish(inode) &&
-      (writing->close_covered || behind_->covers_close(inode)) && !writing->appender &&
-      !writing->is_private() && may_publish(inode)) {
+  if (sink_.is_behind() && !writing->close_covered) wait_for_releases_in_hand();
+  if (sink_.is_behind() && !writing->lost_lock && may_publish(inode) &&
+      (writing->close_covered || sink_.covers_close(inode)) && !writing->appender && !writing->is_private() &&
+      may_publish(inode)) {
     writing->close_covered = true;
     covered_.emplace(inode.id, inode.shared_from_this());
     publisher_.stamp(inode, publisher_.wall_time());
@@ -76,7 +75,7 @@ void Drafts::publish_covered() {
   if (covered_.empty()) return;
   collect_closes();
   for (const auto& [id, inode] : std::map(covered_)) {
-    if (is_covered(*inode)) behind_->queue().flush();
+    if (is_covered(*inode)) sink_.flush();
     const Result<Semaphore::Held> turn = take_turn_to_save(*inode);
     Result<void> published;
     if (is_covered(*inode) && !inode->writing->closing)
@@ -88,10 +87,10 @@ void Drafts::publish_covered() {
 }
 
 void Drafts::commit_covered_closes() {
-  if (behind_ == nullptr) return;
+  if (!sink_.is_behind()) return;
   releases_.wait();
   publish_covered();
-  behind_->queue().flush();
+  sink_.flush();
 }
 
 void Drafts::uncover_closes(const Capability& directory, std::string_view name) {
@@ -115,11 +114,11 @@ Result<void> Drafts::release(Inode& inode, uint64_t handle) {
   writing->overtaken = false;
   if (stopped_ && writing->is_private() && may_publish(inode)) writing->meet(Fate::held, inode.entry);
   writing->appender.reset();
-  const bool is_bare = behind_ != nullptr && may_publish(inode) && !writing->close_covered;
+  const bool is_bare = sink_.is_behind() && may_publish(inode) && !writing->close_covered;
   const Releases::Ticket ticket(is_bare ? bare_releases_ : releases_);
   if (is_bare) commit_covered_closes();
   auto turn = take_turn(loop_, inode);
-  if (behind_ != nullptr && !is_bare && !ticket.is_first() && may_publish(inode)) {
+  if (sink_.is_behind() && !is_bare && !ticket.is_first() && may_publish(inode)) {
     // The turn is given up during the wait, because an earlier release may be waiting for a rename that needs
     // it.
     turn = {};
@@ -134,11 +133,10 @@ Result<void> Drafts::release(Inode& inode, uint64_t handle) {
   // After an outage has failed the attempt, later drafts are not tried, since each would wait out its own
   // timeout in turn.
   const std::optional<Error>& earlier = failures_.first();
-  if (behind_ != nullptr && earlier && is_outage(*earlier) && may_publish(inode))
+  if (sink_.is_behind() && earlier && is_outage(*earlier) && may_publish(inode))
     failures_.spoil(inode, DraftState::failed, {earlier->code, "the servers did not answer"});
-  if (behind_ != nullptr &&
-      (may_publish(inode) ? is_bare || !behind_->queued().save(inode) : writing->spoiled()))
-    behind_->queue().flush();
+  if (sink_.is_behind() && (may_publish(inode) ? is_bare || !sink_.queue(inode) : writing->spoiled()))
+    sink_.flush();
   const Result<void> outcome = finish(inode);
   if (acknowledged && !outcome) failures_.lose_change(outcome.error());
   if (writing->spoiled()) failures_.keep(inode);

@@ -1,6 +1,5 @@
 // Writes, stores and truncations, which change a draft and are recorded in its `Changes`.
 #include "mount/files/drafts.h"
-#include "mount/fuse/request.h"
 
 namespace wick::mount {
 namespace {
@@ -64,11 +63,11 @@ Result<void> Drafts::store(Inode& inode, const Write& write) {
   return after.empty() ? Result<void>() : writing.draft->write(write.offset, after);
 }
 
-Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
+Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Call& call, const Write& write) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return fail(Code::io, "the file is closed");
   // The writer is looked at before anything blocks, while its thread is sure to be waiting for this request.
-  if (write.kind != WriteKind::mapped) privacy_.note_write(inode, request.thread());
+  if (write.kind != WriteKind::mapped) privacy_.note_write(inode, call.thread());
   // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
   if (write.kind == WriteKind::appended && inode.parent && !inode.unpublished()) {
     for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
@@ -99,7 +98,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
       draft->size() == size)
     return fail(std::move(written).error());
   // A program repeats a write that was interrupted, and only an append would then be there twice.
-  const bool is_heard = request.see_through();
+  const bool is_heard = call.see_through();
   const bool undone = written && !is_heard && appends;
   if (undone) written = draft->truncate(size);
   if (written && !undone) {
@@ -112,25 +111,24 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   }
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
-  if (appends) writing->appender = request.thread();
+  if (appends) writing->appender = call.thread();
   return offset;
 }
 
-Result<bool> Drafts::truncate(Inode& inode, Request& request, uint64_t size, uint64_t handle,
-                              uint64_t saved_size) {
+Result<bool> Drafts::truncate(Inode& inode, Call& call, uint64_t size, uint64_t handle, uint64_t saved_size) {
   note_lock_held(inode);
   // What has been closed must not become private again.
   if (size == 0 && is_covered(inode)) wait_for_releases();
   const auto turn = take_turn(loop_, inode);
   if (!inode.writing) return fail(Code::io, "the file is closed");
-  if (handle != 0 ? !request.see_through() : request.is_answered()) return false;
+  if (handle != 0 ? !call.see_through() : call.is_answered()) return false;
   Writing& writing = *inode.writing;
   Draft* draft = WICK_TRY(begin_change(inode));
   handle != 0 ? inode.size_in_linux.reset() : inode.keep_size_in_linux();
   writing.record([&](Changes& changes) { changes.resize(std::max(inode.entry.size, saved_size), size); });
   if (size == 0) {
     writing.emptied();
-    if (handle != 0) writing.openers.add(processes_.process_of(request.thread()), handle);
+    if (handle != 0) writing.openers.add(processes_.process_of(call.thread()), handle);
   } else {
     writing.has_appender = false;
   }

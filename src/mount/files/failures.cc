@@ -13,8 +13,8 @@ constexpr size_t kMostHeldNamed = 8;
 
 }  // namespace
 
-Failures::Failures(LinuxLoop& loop, const Client& client, bool for_job)
-    : client_(client), history_(loop, client, for_job), for_job_(for_job) {}
+Failures::Failures(const Client& client, LastResorts resorts, bool for_job)
+    : client_(client), history_(client, std::move(resorts), for_job), for_job_(for_job) {}
 
 Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
   Writing& writing = *inode.writing;

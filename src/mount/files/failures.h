@@ -10,7 +10,7 @@ namespace wick::mount {
 
 class Failures {
  public:
-  Failures(LinuxLoop& loop, const Client& client, bool for_job);
+  Failures(const Client& client, LastResorts resorts, bool for_job);
 
   // Makes the draft `unfinished` or `failed`, and gives its name back. Returns the error for its writer.
   // Blocks.

@@ -82,7 +82,7 @@ void GrowingLogs::show_others_lines_soon(const InodeRef& log) {
           has_unshown_lines(*log) && log->writing->is_merged() && log->writing->is(DraftState::saved);
       return may_show ? show_others_lines(*log) : fail(Code::busy);
     };
-    while (has_unshown_lines(*log) && kernel_turns_.change_bytes(*log, client_.deadline(), show)) {
+    while (has_unshown_lines(*log) && turns_.change_bytes(*log, client_.deadline(), show)) {
     }
     showing_.erase(log->id);
     shown_.notify_all();

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "mount/files/publisher.h"
-#include "mount/freshness/kernel_turns.h"
+#include "mount/files/turns.h"
 
 namespace wick::mount {
 
@@ -13,8 +13,8 @@ class Drafts;
 
 class GrowingLogs {
  public:
-  GrowingLogs(const Client& client, Drafts& drafts, Publisher& publisher, KernelTurns& kernel_turns)
-      : client_(client), drafts_(drafts), publisher_(publisher), kernel_turns_(kernel_turns) {}
+  GrowingLogs(const Client& client, Drafts& drafts, Publisher& publisher, Turns& turns)
+      : client_(client), drafts_(drafts), publisher_(publisher), turns_(turns) {}
 
   // Looks at the open drafts now and then, until there are none.
   void watch();
@@ -34,7 +34,7 @@ class GrowingLogs {
   Loop& loop_ = client_.session.loop();
   Drafts& drafts_;
   Publisher& publisher_;
-  KernelTurns& kernel_turns_;
+  Turns& turns_;
   std::set<uint64_t> showing_;  // The ids of inodes.
   Signal shown_{loop_};
   Threads shows_{loop_};

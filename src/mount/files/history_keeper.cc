@@ -1,12 +1,9 @@
 #include "mount/files/history_keeper.h"
 
 #include <fmt/format.h>
-#include <syslog.h>
 
 #include "client/files/hash_tree.h"
 #include "mount/files/late_log.h"
-#include "mount/fuse/detached.h"
-#include "mount/fuse/local_copy.h"
 #include "protocol/retry.h"
 
 namespace wick::mount {
@@ -28,7 +25,7 @@ struct Home {
 // removed or revoked.
 std::vector<Home> homes_of(const Place& place, const Capability& root) {
   std::vector<Home> homes;
-  for (InodeRef each = place.parent; each && each->id != FUSE_ROOT_ID && homes.size() < kMostHomes;
+  for (InodeRef each = place.parent; each && each->id != kRootId && homes.size() < kMostHomes;
        each = each->parent ? each->parent : each->directory->last_parent.lock())
     homes.push_back({each->entry.capability, Place{each, place.name}.path()});
   homes.push_back({root, "/" + place.name});
@@ -103,9 +100,9 @@ struct HistoryKeeper::Case {
     return false;
   }
 
-  void save_locally(LinuxLoop& loop, const Work& work) {
-    const auto path = keep_local_copy(loop, *work.draft, work.entry.name);
-    remedy += path ? "; what was written is in " + quoted_name(path->native()) : "; " + path.error().message;
+  void save_locally(const LastResorts& resorts, const Work& work) {
+    const auto path = resorts.keep_copy(*work.draft, work.entry.name);
+    remedy += path ? "; what was written is in " + quoted_name(*path) : "; " + path.error().message;
   }
 
   std::string text() const { return fmt::format("{}; {}", cause, remedy); }
@@ -114,11 +111,12 @@ struct HistoryKeeper::Case {
   std::string remedy = "what was written will be in `wick history` once the servers have it";
 };
 
-HistoryKeeper::HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job)
-    : loop_(loop),
+HistoryKeeper::HistoryKeeper(const Client& client, LastResorts resorts, bool for_job)
+    : loop_(client.session.loop()),
+      resorts_(std::move(resorts)),
       client_{client.session, client.login},
       for_job_(for_job),
-      ended_(std::make_shared<Signal>(loop)) {
+      ended_(std::make_shared<Signal>(loop_)) {
   // No name changes, so an attempt that has been fenced may still do this.
   client_.login.fence.reset();
   client_.login.instances.reset();
@@ -144,13 +142,12 @@ void HistoryKeeper::keep(const Inode& inode) {
       may_pass(writing.failure()) && inode.parent == writing.spoiled_at().parent &&
       inode.entry.name == work.entry.name)
     work.late_log.emplace(inode);
-  client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
+  client_.session.background().spawn([one, work = std::move(work), resorts = resorts_, client = client_,
                                       for_job = for_job_, ended = ended_]() mutable {
     if (!one->save(client, work, ended.use_count() < kMostWaiting) && work.draft &&
         (!for_job || work.is_homeless))
-      one->save_locally(loop, work);
-    if (!for_job)
-      run_detached(loop, Instant(), [said = one->text()] { syslog(LOG_WARNING, "%s", said.c_str()); });
+      one->save_locally(resorts, work);
+    if (!for_job) resorts.write_to_system_log(one->text());
     std::exchange(ended, nullptr)->notify_all();
   });
 }

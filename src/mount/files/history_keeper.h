@@ -5,19 +5,26 @@
 // are away.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "mount/files/writing.h"
-#include "wick/linux_loop.h"
 
 namespace wick::mount {
+
+// What the machine does when the servers will not. Both may be called after the mount has ended.
+struct LastResorts {
+  // Copies the draft to this machine's own disk, and gives the copy's path. Blocks.
+  std::function<Result<std::string>(Draft&, const std::string& name)> keep_copy;
+  std::function<void(const std::string&)> write_to_system_log;
+};
 
 class HistoryKeeper {
  public:
   // On a workstation each case also goes to the system log, since no call may be left to hear of it.
-  HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job);
+  HistoryKeeper(const Client& client, LastResorts resorts, bool for_job);
 
   // Starts saving a spoiled draft that nobody writes any more. Never blocks.
   void keep(const Inode& inode);
@@ -28,7 +35,8 @@ class HistoryKeeper {
  private:
   struct Case;
 
-  LinuxLoop& loop_;
+  Loop& loop_;
+  LastResorts resorts_;
   Client client_;
   bool for_job_;
   std::vector<std::shared_ptr<Case>> reported_;  // The first few.

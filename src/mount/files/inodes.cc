@@ -1,6 +1,5 @@
 #include "mount/files/inodes.h"
 
-#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <ranges>
@@ -10,7 +9,6 @@
 namespace wick::mount {
 namespace {
 
-constexpr uint32_t kBlockSize = 128 << 10;  // Programs size their buffers by it.
 constexpr size_t kMostOwnNumbers = 65536;
 
 bool same_version(const Inode& inode, const Entry& entry) {
@@ -23,17 +21,6 @@ bool same_version(const Inode& inode, const Entry& entry) {
 bool same_bytes(const Inode& inode, const Entry& entry) {
   return !inode.superseded && inode.entry.version != 0 && inode.entry.serial == entry.serial &&
          inode.entry.capability.same_object(entry.capability);
-}
-
-void split_time(int64_t time, uint64_t& seconds, uint32_t& nanoseconds) {
-  const auto whole = std::chrono::floor<std::chrono::seconds>(Duration(time));
-  seconds = whole.count();
-  nanoseconds = (Duration(time) - whole).count();
-}
-
-int64_t time_of(const Inode& inode) {
-  const bool has_own = inode.directory && inode.directory->own_time;
-  return has_own ? std::max(inode.entry.modified, inode.directory->own_time->modified) : inode.entry.modified;
 }
 
 template <typename Map, typename Key>
@@ -61,6 +48,11 @@ bool is_at_or_below(const Inode& inode, const Inode& top) {
 bool Inode::unpublished() const { return writing && writing->unpublished(); }
 
 bool Inode::being_written() const { return unpublished() || (writing && writing->handles > 0); }
+
+int64_t Inode::time_shown() const {
+  const bool has_own = directory && directory->own_time;
+  return has_own ? std::max(entry.modified, directory->own_time->modified) : entry.modified;
+}
 
 std::string Place::path() const {
   std::vector<std::string_view> names = {name};
@@ -132,7 +124,7 @@ std::vector<InodeRef> Inodes::directories(const Port& port, uint64_t object) con
 }
 
 std::vector<InodeRef> Inodes::directories_numbered(uint64_t number) const {
-  if (number == FUSE_ROOT_ID) return {at(FUSE_ROOT_ID)};
+  if (number == kRootId) return {at(kRootId)};
   std::vector<InodeRef> found;
   for (const uint64_t object : {number, number | ~uint64_t{INT64_MAX}}) {
     for (Inode* inode : values_at(directories_, object)) found.push_back(inode->shared_from_this());
@@ -215,7 +207,7 @@ InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
   InodeRef inode(new Inode, [this](Inode* unused) { destroy(unused); });
   inode->id = next_id_++;
   inode->serial = parent ? serial_of(*parent, entry) : entry.capability.object & INT64_MAX;
-  inode->number = parent ? number_of(*parent, entry) : FUSE_ROOT_ID;
+  inode->number = parent ? number_of(*parent, entry) : kRootId;
   inode->entry = entry;
   if (parent) move(*inode, parent, entry.name);
   if (inode->is(EntryKind::directory)) {
@@ -241,7 +233,7 @@ void Inodes::remember(const InodeRef& inode) {
 
 void Inodes::forget(uint64_t id, uint64_t lookups) {
   const auto found = known_.find(id);
-  if (found == known_.end() || id == FUSE_ROOT_ID) return;
+  if (found == known_.end() || id == kRootId) return;
   Inode& inode = *found->second;
   inode.lookups -= std::min(lookups, inode.lookups);
   if (inode.lookups > 0) return;
@@ -268,7 +260,7 @@ void Inodes::unlink(Inode& inode) {
 
 void Inodes::note_own_change(const Inode& directory, int64_t now) {
   for (const Inode* each : sharing_drafts(directory))
-    each->directory->own_time = {std::max(now, time_of(*each) + 1), each->entry.modified};
+    each->directory->own_time = {std::max(now, each->time_shown() + 1), each->entry.modified};
 }
 
 void Inodes::note_servers_time(Inode& directory, int64_t modified, bool has_drafts) {
@@ -279,29 +271,6 @@ void Inodes::note_servers_time(Inode& directory, int64_t modified, bool has_draf
 
 void Inodes::forget_own_time(const Inode& directory) {
   for (const Inode* each : sharing_drafts(directory)) each->directory->own_time.reset();
-}
-
-fuse_attr Inodes::attributes(const Inode& inode) const {
-  const Entry& entry = inode.entry;
-  fuse_attr attributes = {};
-  attributes.ino = inode.number;
-  attributes.size =
-      inode.is(EntryKind::symlink) ? entry.content.size() : inode.shown_size.value_or(entry.size);
-  attributes.blocks = (attributes.size + 511) / 512;
-  attributes.blksize = kBlockSize;
-  attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);
-  // For a directory, 1 tells `find` that the count of subdirectories is unknown.
-  const bool has_name =
-      (inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID || (inode.link && inode.link->parent);
-  attributes.nlink = is_counted(entry) ? std::max(inode.counted_names, has_name ? 1U : 0U)
-                                       : stored_count(entry) - (has_name ? 0 : 1);
-  attributes.uid = uid_;
-  attributes.gid = gid_;
-  split_time(time_of(inode), attributes.mtime, attributes.mtimensec);
-  split_time(time_of(inode), attributes.atime, attributes.atimensec);
-  const int64_t changed = inode.directory ? std::max(entry.changed, time_of(inode)) : entry.changed;
-  split_time(changed, attributes.ctime, attributes.ctimensec);
-  return attributes;
 }
 
 // A sealed copy has its original's serials, but `diff` and `cp` must not take the two for one file.
@@ -326,13 +295,6 @@ uint64_t Inodes::serial_of(const Inode& parent, const Entry& entry) {
     number = XXH3_64bits_withSeed(entry.name.data(), entry.name.size(), parent.entry.capability.object);
   }
   return number & INT64_MAX;
-}
-
-// A capability that is neither a file nor a directory shows as a socket: a name that cannot be opened.
-uint32_t Inodes::type_of(EntryKind kind) {
-  if (kind == EntryKind::directory) return S_IFDIR;
-  if (kind == EntryKind::symlink) return S_IFLNK;
-  return kind == EntryKind::file ? S_IFREG : S_IFSOCK;
 }
 
 Semaphore::Held take_turn(Loop& loop, Inode& inode) {

@@ -19,7 +19,6 @@
 #include <unordered_map>
 #include <vector>
 
-#include "mount/fuse/fuse.h"
 #include "wick/entry.h"
 #include "wick/threads.h"
 
@@ -29,6 +28,8 @@ class ChunkSet;
 struct Inode;
 class Writing;
 using InodeRef = std::shared_ptr<Inode>;
+
+inline constexpr uint64_t kRootId = 1;
 
 // Hints and reports are not worth a longer walk up the tree.
 inline constexpr size_t kDeepestHinted = 128;
@@ -66,6 +67,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_renumbered() const { return entry.serial != 0 && (entry.serial & INT64_MAX) != serial; }
   // Call it before a change of size that Linux may not hear of.
   void keep_size_in_linux() { size_in_linux = size_in_linux.value_or(entry.size); }
+  uint64_t size_shown() const { return shown_size.value_or(entry.size); }
+  int64_t time_shown() const;
   Target target() const { return {parent->entry.capability, {entry.name}}; }
   Target child(std::string_view name) const { return {entry.capability, {std::string(name)}}; }
 
@@ -92,7 +95,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool has_stale_pages = false;        // It has become another version, or a write has been refused.
   bool displaced = false;              // When it was last locked, another machine had removed or renamed it.
   bool superseded = false;             // It is an old version of its name, so lookups pass it over.
-  std::optional<uint64_t> shown_size;  // Its size before `KernelTurns::change_bytes`, while that runs.
+  std::optional<uint64_t> shown_size;  // Its size before `Turns::change_bytes`, while that runs.
   std::optional<uint64_t> size_in_linux;  // Set while Linux may not have heard of its present size.
   bool follows_log = false;  // Its readers are given what this mount appends through other inodes.
   InodeRef split_from;       // The log that they were opening, if they were sent here.
@@ -191,13 +194,11 @@ class Inodes {
   static void note_servers_time(Inode& directory, int64_t modified, bool has_drafts);
   void forget_own_time(const Inode& directory);
 
-  fuse_attr attributes(const Inode& inode) const;
   static uint64_t new_serial(Loop& loop) { return 2 + loop.random_below(INT64_MAX - 2); }
   static uint64_t serial_of(const Inode& parent, const Entry& entry);
   uint64_t number_of(const Inode& parent, const Entry& entry) const;
   // The file keeps its st_ino on this mount, since its program may have noted that.
   void give_serial(Inode& inode, uint64_t serial);
-  static uint32_t type_of(EntryKind kind);
 
   // Called when a file's attributes have changed without Linux asking.
   std::function<void(const Inode&)> on_amended;
@@ -213,7 +214,7 @@ class Inodes {
 
   uint32_t uid_;
   uint32_t gid_;
-  uint64_t next_id_ = FUSE_ROOT_ID;
+  uint64_t next_id_ = kRootId;
   uint64_t opens_ = 0;
   std::unordered_multimap<uint64_t, Inode*> directories_;
   std::vector<Inode*> dying_;

@@ -17,7 +17,7 @@ Result<bool> starts_with(const Client& client, const File& whole, const File& st
 // Notes as unshown what `theirs` has beyond the draft's `same_lines`, which become `whole`. False if it
 // cannot, or has no reader. A follower that is not shown them finds the log replaced.
 bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole);
-// Adds the unshown lines to the draft, as a change for `KernelTurns::change_bytes`.
+// Adds the unshown lines to the draft, as a change for `Turns::change_bytes`.
 Result<std::optional<uint64_t>> show_others_lines(Inode& inode);
 
 }  // namespace wick::mount

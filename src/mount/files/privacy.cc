@@ -26,7 +26,7 @@ void Privacy::note_write(Inode& file, pid_t thread) const {
   Writing& writing = *file.writing;
   if (writing.is_log) return;
   Writing::Look& last = writing.last_look;
-  const Instant now = processes_.loop().now();
+  const Instant now = loop_.now();
   if (last.thread != thread) last = {thread};
   if (++last.writes > kFirstWritesLookedAt && now < last.time + kLookPeriod) return;
   last.time = now;
@@ -49,7 +49,7 @@ void Privacy::watch_for_standard_error(Inode& file, pid_t process) {
   if (watches_.size() >= kMostWatches) return;
   watches_.spawn([this, process, number = file.number, watched = std::weak_ptr(file.writing)] {
     for (const Duration pause : {1ms, 5ms, 50ms, 1000ms}) {
-      processes_.loop().sleep_for(pause);
+      loop_.sleep_for(pause);
       const std::shared_ptr<Writing> writing = watched.lock();
       if (!writing || writing->handles == 0 || !writing->is_private() || writing->last_look.writes > 0)
         return;

@@ -5,14 +5,14 @@
 // standard error. Where Linux hides one, the file is published, as a local disk would keep it.
 #pragma once
 
+#include "mount/files/process_facts.h"
 #include "mount/files/writing.h"
-#include "mount/fuse/processes.h"
 
 namespace wick::mount {
 
 class Privacy {
  public:
-  explicit Privacy(const Processes& processes) : processes_(processes) {}
+  Privacy(Loop& loop, const ProcessFacts& processes) : loop_(loop), processes_(processes) {}
 
   // Makes the file a log if it may be this writer's standard error.
   void note_write(Inode& file, pid_t thread) const;
@@ -28,8 +28,9 @@ class Privacy {
   void watch_for_standard_error(Inode& file, pid_t process);
   Fate fate_after(int signal, bool is_opener, bool is_output) const;
 
-  const Processes& processes_;
-  Threads watches_{processes_.loop()};
+  Loop& loop_;
+  const ProcessFacts& processes_;
+  Threads watches_{loop_};
 };
 
 }  // namespace wick::mount

@@ -151,7 +151,7 @@ void Publisher::stamp(Inode& inode, int64_t now) {
   const Writing& writing = *inode.writing;
   if (inode.time_set || !writing.draft || (inode.entry.version == 0 && !writing.hides_entry)) return;
   inode.entry.modified = inode.entry.changed = now;
-  kernel_cache_.drop_attributes(inode);
+  pages_.drop_attributes(inode);
 }
 
 void Publisher::stamp_if_late(Inode& inode) {
@@ -161,7 +161,7 @@ void Publisher::stamp_if_late(Inode& inode) {
       now < inode.entry.modified + kPromptClose.count())
     return;
   inode.entry.modified = inode.entry.changed = now;
-  kernel_cache_.drop_attributes(inode);
+  pages_.drop_attributes(inode);
 }
 
 Result<void> Publisher::wait_for_servers(const Inode& inode, Instant deadline) {
@@ -368,7 +368,7 @@ Result<void> Publisher::save_replayed(Inode& inode, const std::optional<Entry>& 
   writing.settle_at(inode.entry.size);
   if (!note_others_lines(client_, inode, base.value_or(File()), saved.file())) writing.same_lines.reset();
   // A reader at the end then asks for the size, and so waits to be shown the lines.
-  kernel_cache_.drop_attributes(inode);
+  pages_.drop_attributes(inode);
   ++client_.session.loop().counter("mount_appends_merged_total");
   return {};
 }
@@ -376,7 +376,7 @@ Result<void> Publisher::save_replayed(Inode& inode, const std::optional<Entry>& 
 void Publisher::take_entry(Inode& inode, Entry saved) {
   Writing& writing = *inode.writing;
   saved.name = inode.entry.name;
-  if (saved.mode != inode.entry.mode) kernel_cache_.drop_attributes(inode);
+  if (saved.mode != inode.entry.mode) pages_.drop_attributes(inode);
   join(inode, saved.serial);
   inode.entry = std::move(saved);
   if (inode.handles > 0) inode.hold = Files(client_).hold(inode.entry.file());
@@ -435,7 +435,7 @@ Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) 
 // Nothing says where a file or directory has gone, so it is found only if it has stayed in its directory.
 Result<std::optional<Entry>> Publisher::find_renamed(const Inode& parent, const Entry& ours) {
   std::string after;
-  for (size_t pages = 0; pages < kMostPagesSearched; ++pages) {
+  for (size_t searched = 0; searched < kMostPagesSearched; ++searched) {
     const std::vector<Entry> page =
         WICK_TRY(committer_.list_page(client_, parent.entry.capability, after)).value;
     if (page.empty()) break;

@@ -3,22 +3,17 @@
 // Every call blocks, and its caller has the inode's turn.
 #pragma once
 
+#include "mount/files/pages.h"
 #include "mount/files/race.h"
 #include "mount/files/writing.h"
-#include "mount/freshness/kernel_cache.h"
 #include "mount/names/committer.h"
 
 namespace wick::mount {
 
 class Publisher {
  public:
-  Publisher(const Client& client, Committer& committer, Inodes& inodes, KernelCache& kernel_cache,
-            bool for_job)
-      : client_(client),
-        committer_(committer),
-        inodes_(inodes),
-        kernel_cache_(kernel_cache),
-        for_job_(for_job) {}
+  Publisher(const Client& client, Committer& committer, Inodes& inodes, Pages& pages, bool for_job)
+      : client_(client), committer_(committer), inodes_(inodes), pages_(pages), for_job_(for_job) {}
 
   Result<void> publish(Inode& inode);
   // The same for the commit queue, which owns a queued draft without having its turn.
@@ -73,7 +68,7 @@ class Publisher {
   Client client_;
   Committer& committer_;
   Inodes& inodes_;
-  KernelCache& kernel_cache_;
+  Pages& pages_;
   bool for_job_;
   Savers savers_{client_.session.loop()};
 };

@@ -7,10 +7,20 @@
 
 #include <set>
 
-#include "mount/fuse/connection.h"
+#include "mount/files/reads_in_hand.h"
 #include "wick/threads.h"
 
 namespace wick::mount {
+
+// Linux's queue of requests.
+class RequestQueue {
+ public:
+  virtual ~RequestQueue() = default;
+
+  // Dispatches the requests that are in it. Never blocks.
+  virtual void drain() = 0;
+  virtual ReadsInHand& reads() = 0;
+};
 
 class Releases {
  public:
@@ -36,13 +46,13 @@ class Releases {
   };
 
   // `files` picks those whose releases matter.
-  Releases(Loop& loop, Connection& connection, ReadsInHand::Choice files = &Inode::unpublished)
-      : loop_(loop), connection_(connection), files_(std::move(files)), ended_(loop) {}
+  Releases(Loop& loop, RequestQueue& requests, ReadsInHand::Choice files = &Inode::unpublished)
+      : loop_(loop), requests_(requests), files_(std::move(files)), ended_(loop) {}
 
   // Starts the release of every file that has been closed or unmapped. Blocks.
   void collect() {
     drain();
-    if (connection_.reads().wait(files_)) drain();
+    if (requests_.reads().wait(files_)) drain();
   }
   // Blocks until the releases that are in progress now have ended. A FUSE request need not `collect` first,
   // since it came through the same queue, and a FLUSH waits for its file's reads.
@@ -58,7 +68,7 @@ class Releases {
 
   // A release gets its ticket only once its thread runs, and somebody else may just have read it.
   void drain() {
-    connection_.drain();
+    requests_.drain();
     loop_.yield();
   }
   bool none_before(uint64_t number) const { return in_hand_.empty() || *in_hand_.begin() >= number; }
@@ -67,7 +77,7 @@ class Releases {
   }
 
   Loop& loop_;
-  Connection& connection_;
+  RequestQueue& requests_;
   ReadsInHand::Choice files_;
   uint64_t next_ = 0;
   std::set<uint64_t> in_hand_;

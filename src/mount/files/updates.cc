@@ -3,9 +3,9 @@
 #include "client/claims/claimant.h"
 #include "mount/files/followers.h"
 #include "mount/files/footing.h"
+#include "mount/files/handles.h"
 #include "mount/files/others_lines.h"
 #include "mount/files/revoked_folders.h"
-#include "mount/fuse/open_files.h"
 #include "protocol/claim.wick.h"
 
 namespace wick::mount {
@@ -15,54 +15,54 @@ constexpr Duration kPatienceWithCreator = 500ms;
 constexpr Duration kRetryPause = 5ms;
 
 // Linux's pages may still be written back, and only what differs from their old bytes is a change.
-void keep_old_pages(Tree& tree, Inode& inode) {
+void keep_old_pages(Core& core, Inode& inode) {
   Writing* writing = inode.writing.get();
   if (writing == nullptr || !writing->is_mappable || writing->old_pages) return;
   const File old = inode.entry.file();
-  writing->old_pages = writing->draft ? writing->draft : Files(tree.client).draft(&old);
+  writing->old_pages = writing->draft ? writing->draft : Files(core.client).draft(&old);
 }
 
-void take_entry(Tree& tree, Inode& inode, Entry entry) {
+void take_entry(Core& core, Inode& inode, Entry entry) {
   entry.name = inode.entry.name;
   inode.keep_size_in_linux();
   inode.entry = std::move(entry);
-  inode.hold = Files(tree.client).hold(inode.entry.file());
+  inode.hold = Files(core.client).hold(inode.entry.file());
   inode.has_stale_pages = true;
   inode.follows = nullptr;
-  ++tree.loop.counter("mount_files_refreshed_total");
+  ++core.loop.counter("mount_files_refreshed_total");
 }
 
 // For these two the caller has the inode's turn. The first drops any draft.
-void become_version(Tree& tree, Inode& inode, Entry entry) {
-  keep_old_pages(tree, inode);
-  take_entry(tree, inode, std::move(entry));
+void become_version(Core& core, Inode& inode, Entry entry) {
+  keep_old_pages(core, inode);
+  take_entry(core, inode, std::move(entry));
   if (inode.writing) inode.writing->start_from(inode.entry.size);
 }
 
-Result<void> move_changes_onto(Tree& tree, Inode& inode, const Entry& entry) {
+Result<void> move_changes_onto(Core& core, Inode& inode, const Entry& entry) {
   Writing& writing = *inode.writing;
-  std::unique_ptr<Draft> replayed = WICK_TRY(writing.changes().replay(tree.client, entry, *writing.draft));
+  std::unique_ptr<Draft> replayed = WICK_TRY(writing.changes().replay(core.client, entry, *writing.draft));
   const Entry own = inode.entry;
-  keep_old_pages(tree, inode);
+  keep_old_pages(core, inode);
   writing.move_onto(entry.size, std::move(replayed));
-  take_entry(tree, inode, entry);
+  take_entry(core, inode, entry);
   inode.entry.size = writing.draft->size();
   if (inode.mode_set) inode.entry.mode = own.mode;
   if (inode.time_set || own.modified > entry.modified) inode.entry.modified = own.modified;
   return {};
 }
 
-Result<Leased<std::optional<Entry>>> look_up(Tree& tree, const Place& place) {
-  return past_revocations(tree.client, place.parent, [&] {
-    return tree.committer.lookup(tree.client, place.parent->entry.capability, place.name);
+Result<Leased<std::optional<Entry>>> look_up(Core& core, const Place& place) {
+  return past_revocations(core.client, place.parent, [&] {
+    return core.committer.lookup(core.client, place.parent->entry.capability, place.name);
   });
 }
 
 // Nothing if the inode is up to date.
-Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
+Result<std::optional<Entry>> newer_version(Core& core, const Inode& inode) {
   const InodeRef parent = inode.parent;
   if (!parent || inode.displaced) return std::nullopt;
-  auto found = look_up(tree, {parent, inode.entry.name});
+  auto found = look_up(core, {parent, inode.entry.name});
   // A program can still lock other files once the directory of its log has gone.
   if (!found && (found.error().code == Code::not_found || found.error().code == Code::bad_capability))
     return std::nullopt;
@@ -76,20 +76,20 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
 // Readers that share a log's draft have had its lines in another order than the saved one, and would lose
 // their places in that. So the new lines are added at the end instead. If a taker may read those pages too,
 // nothing can serve both, and it must open the log again. The caller has the inode's turn.
-Result<bool> extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Takers& takers) {
+Result<bool> extend_for_followers(Core& core, Inode& inode, const Entry& newer, const Takers& takers) {
   const bool is_merged = inode.writing && inode.writing->is_merged() && inode.writing->has_appender;
   const bool has_unsaved_lines =
-      inode.follows && tree.drafts.may_publish(*inode.follows) && inode.follows->writing->only_appended();
+      inode.follows && core.drafts.may_publish(*inode.follows) && inode.follows->writing->only_appended();
   if (!is_merged && !has_unsaved_lines) return false;
   const auto may_be_takers = [&](uint64_t handle) {
     const pid_t opener = opener_in(handle);
-    return opener == 0 || tree.processes.has_ended(opener) ||
-           takers.contains(tree.processes.process_of(opener));
+    return opener == 0 || core.processes.has_ended(opener) ||
+           takers.contains(core.processes.process_of(opener));
   };
   if (std::ranges::all_of(inode.readers, may_be_takers)) return false;
   if (is_merged && !inode.writing->is_mappable && inode.writing->is(DraftState::saved) &&
       std::ranges::none_of(inode.readers, may_be_takers))
-    return note_others_lines(tree.client, inode, newer.file(), newer.file());
+    return note_others_lines(core.client, inode, newer.file(), newer.file());
   return fail(Code::version_conflict, "another program here is reading the log's lines in another order");
 }
 
@@ -104,19 +104,19 @@ bool may_have_rival(const Inode& inode) {
 // A taker that finds its lock file gone from its name starts again with a new one, so it must be able to
 // tell. Nothing says for sure whether the file was removed or renamed, so what is written to it is still
 // saved.
-Result<void> notice_displacement(Tree& tree, Inode& inode) {
+Result<void> notice_displacement(Core& core, Inode& inode) {
   if (inode.parent && inode.entry.version != 0 && !(inode.writing && inode.writing->hides_entry)) {
     const Place place{inode.parent, inode.entry.name};
-    const Result<Leased<std::optional<Entry>>> found = look_up(tree, place);
+    const Result<Leased<std::optional<Entry>>> found = look_up(core, place);
     if (!found && found.error().code != Code::not_found) return fail(found.error());
     const bool is_there =
         found && found->value && Inodes::serial_of(*place.parent, *found->value) == inode.serial;
     if (is_there && !inode.displaced) return {};
-    const auto turn = take_turn(tree.loop, inode);
+    const auto turn = take_turn(core.loop, inode);
     // This mount may have renamed it meanwhile.
     inode.displaced = !is_there && inode.parent == place.parent && inode.entry.name == place.name;
     if (inode.displaced) {
-      tree.index.will_change(inode);
+      core.sink.will_change(inode);
       inode.superseded = true;
       // Having only been opened with `O_TRUNC`, it must not empty its successor.
       if (Writing* writing = inode.writing.get();
@@ -129,7 +129,7 @@ Result<void> notice_displacement(Tree& tree, Inode& inode) {
     return {};
   }
   // Linux hears nothing of the older files that go when this mount removes their name.
-  tree.kernel_cache.drop_attributes(inode);
+  core.pages.drop_attributes(inode);
   return {};
 }
 
@@ -145,40 +145,40 @@ Result<bool> is_still_reserved(const Client& client, const Inode& inode) {
 }
 
 // The caller has the inode's turn.
-Result<void> name_new_file(Tree& tree, Inode& inode) {
-  if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
-  if (tree.drafts.awaits_first_line(inode)) tree.drafts.stop_holding(inode);
+Result<void> name_new_file(Core& core, Inode& inode) {
+  if (inode.writing && inode.writing->is(DraftState::queued)) core.sink.flush();
+  if (core.drafts.awaits_first_line(inode)) core.drafts.stop_holding(inode);
   // A declared output has no stored file until its task ends.
-  if (inode.entry.version != 0 || !tree.drafts.may_publish(inode)) return {};
+  if (inode.entry.version != 0 || !core.drafts.may_publish(inode)) return {};
   Writing& writing = *inode.writing;
   // What has been written replaces a rival's version or is added to it, as it would with no lock.
-  if (writing.hides_entry || writing.unheard || inode.entry.size > 0) return tree.drafts.sync_in_turn(inode);
+  if (writing.hides_entry || writing.unheard || inode.entry.size > 0) return core.drafts.sync_in_turn(inode);
   std::optional<Entry> theirs;
   // The winner's file may be gone again by the time that it is looked up.
-  for (const Instant began = tree.loop.now();;) {
+  for (const Instant began = core.loop.now();;) {
     if (!inode.parent) return {};
     const Result<void> published =
-        past_revocations(tree.client, inode.parent, [&] { return tree.publisher.publish_as_new(inode); });
+        past_revocations(core.client, inode.parent, [&] { return core.publisher.publish_as_new(inode); });
     if (published || published.error().code != Code::exists) return published;
     // An exclusive creator shares its file with plain openers, but never with another of its kind.
-    if (writing.reservation && !WICK_TRY(is_still_reserved(tree.client, inode))) return published;
-    theirs = WICK_TRY(tree.committer.current(inode.target()));
+    if (writing.reservation && !WICK_TRY(is_still_reserved(core.client, inode))) return published;
+    theirs = WICK_TRY(core.committer.current(inode.target()));
     if (theirs && theirs->kind != EntryKind::file) return published;
     if (theirs) break;
     // The name is reserved for a creator that may keep its file unsaved for good. A plain save passes that.
-    if (tree.loop.now() > began + kPatienceWithCreator) return tree.drafts.sync_in_turn(inode);
-    tree.loop.sleep_for(kRetryPause);
+    if (core.loop.now() > began + kPatienceWithCreator) return core.drafts.sync_in_turn(inode);
+    core.loop.sleep_for(kRetryPause);
   }
   if (writing.reservation) writing.let_go_of_name();
-  become_version(tree, inode, *std::move(theirs));
+  become_version(core, inode, *std::move(theirs));
   inode.lost_creation = true;
   return {};
 }
 
-bool can_take_other_version(const Tree& tree, const Inode& inode) {
+bool can_take_other_version(const Core& core, const Inode& inode) {
   const Writing* writing = inode.writing.get();
   if (writing == nullptr || writing->is(DraftState::saved)) return true;
-  return writing->is(DraftState::changed) && tree.drafts.may_publish(inode) && writing->draft &&
+  return writing->is(DraftState::changed) && core.drafts.may_publish(inode) && writing->draft &&
          !writing->replaces() && !writing->unheard && !writing->lost_lock && inode.entry.version != 0;
 }
 
@@ -190,45 +190,45 @@ bool has_lines_in_own_order(const Inode& inode) {
 }
 
 // There are no takers for a lookup, which leaves a log alone rather than move its readers' lines.
-Result<void> update_in_place(Tree& tree, Inode& inode, const Takers* takers) {
+Result<void> update_in_place(Core& core, Inode& inode, const Takers* takers) {
   const auto change = [&]() -> Result<std::optional<uint64_t>> {
     Drafts::note_lock_held(inode);
     if (inode.unpublished() && inode.writing->is_log && inode.writing->only_appended())
-      WICK_TRY(tree.drafts.sync_in_turn(inode));
-    std::optional<Entry> entry = WICK_TRY(newer_version(tree, inode));
-    if (!entry || !can_take_other_version(tree, inode)) return std::nullopt;
+      WICK_TRY(core.drafts.sync_in_turn(inode));
+    std::optional<Entry> entry = WICK_TRY(newer_version(core, inode));
+    if (!entry || !can_take_other_version(core, inode)) return std::nullopt;
     if (takers == nullptr && (!inode.writing || has_lines_in_own_order(inode))) return std::nullopt;
-    if (takers != nullptr && WICK_TRY(extend_for_followers(tree, inode, *entry, *takers)))
+    if (takers != nullptr && WICK_TRY(extend_for_followers(core, inode, *entry, *takers)))
       return show_others_lines(inode);
     if (inode.unpublished()) {
-      WICK_TRY(move_changes_onto(tree, inode, *entry));
+      WICK_TRY(move_changes_onto(core, inode, *entry));
     } else {
-      become_version(tree, inode, *std::move(entry));
+      become_version(core, inode, *std::move(entry));
     }
-    if (inode.writing) tell_mirrors(tree, inode);
+    if (inode.writing) tell_mirrors(core, inode);
     return 0;
   };
   // A log's lines must not be saved ahead of its job's earlier changes.
-  if (inode.unpublished()) tree.drafts.wait_for_releases();
-  return tree.kernel_turns.change_bytes(inode, tree.client.deadline(), change);
+  if (inode.unpublished()) core.drafts.wait_for_releases();
+  return core.turns.change_bytes(inode, core.client.deadline(), change);
 }
 
-void take_stored_number(Tree& tree, Inode& inode) {
+void take_stored_number(Core& core, Inode& inode) {
   if (!inode.parent || !std::exchange(inode.lost_creation, false)) return;
-  tree.index.will_change(inode);
-  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, inode.entry));
+  core.sink.will_change(inode);
+  core.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, inode.entry));
 }
 
-Result<void> update_written_file(Tree& tree, Inode& inode, const Entry& entry) {
+Result<void> update_written_file(Core& core, Inode& inode, const Entry& entry) {
   const std::shared_ptr<Writing> writing = inode.writing;
   const bool is_behind =
       writing->is_merged() || (entry.version > inode.entry.version && !has_bytes_of(entry, inode.entry));
   // Linux may have yet to hear of an update that somebody else has begun.
-  if (!is_behind) return tree.kernel_turns.wait_for_changes(inode, tree.client.deadline());
-  if (writing->closing || !can_take_other_version(tree, inode) || has_lines_in_own_order(inode)) return {};
-  take_stored_number(tree, inode);
+  if (!is_behind) return core.turns.wait_for_changes(inode, core.client.deadline());
+  if (writing->closing || !can_take_other_version(core, inode) || has_lines_in_own_order(inode)) return {};
+  take_stored_number(core, inode);
   if (inode.is_renumbered()) return {};
-  const Result<void> updated = update_in_place(tree, inode, nullptr);
+  const Result<void> updated = update_in_place(core, inode, nullptr);
   // The newer version gets an inode of its own instead, unless that would hide an edit.
   return inode.unpublished() && !writing->only_appended() ? updated : Result<void>();
 }
@@ -243,16 +243,16 @@ bool may_stand_for_name(const Inode& inode, const Entry& entry) {
 
 }  // namespace
 
-Result<void> update_open_files(Tree& tree, const Inode& parent, const Entry& entry) {
+Result<void> update_open_files(Core& core, const Inode& parent, const Entry& entry) {
   if (entry.kind != EntryKind::file || entry.links > 1) return {};
-  std::vector<InodeRef> files = tree.inodes.at_name(parent, entry.name);
+  std::vector<InodeRef> files = core.inodes.at_name(parent, entry.name);
   std::erase_if(files, [&](const InodeRef& each) {
     return each->handles == 0 || each->entry.version == 0 || !is_version_of(entry, each->entry);
   });
   for (const InodeRef& file : files) {
-    if (file->being_written() && !tree.outputs.covers({file->parent, file->entry.name}))
-      WICK_TRY(update_written_file(tree, *file, entry));
-    give_new_lines(tree, file, entry);
+    if (file->being_written() && !core.sink.covers({file->parent, file->entry.name}))
+      WICK_TRY(update_written_file(core, *file, entry));
+    give_new_lines(core, file, entry);
   }
   // The file keeps one inode for as long as it can, and that is its writers' if it has any.
   const bool is_written = std::ranges::any_of(files, &Inode::being_written);
@@ -262,79 +262,78 @@ Result<void> update_open_files(Tree& tree, const Inode& parent, const Entry& ent
   return {};
 }
 
-Result<void> tell_linux(Tree& tree, Inode& inode) {
-  WICK_TRY(tree.kernel_turns.wait_for_changes(inode, tree.client.deadline()));
+Result<void> tell_linux(Core& core, Inode& inode) {
+  WICK_TRY(core.turns.wait_for_changes(inode, core.client.deadline()));
   if (!inode.has_stale_pages && !inode.size_in_linux) return {};
-  return tree.kernel_turns.change_bytes(inode, tree.client.deadline(),
-                                        [] { return std::optional<uint64_t>(); });
+  return core.turns.change_bytes(inode, core.client.deadline(), [] { return std::optional<uint64_t>(); });
 }
 
-Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
-  tree.drafts.wait_to_open(&inode);
+Result<void> bring_up_to_date(Core& core, Inode& inode, const Takers& takers) {
+  core.drafts.wait_to_open(&inode);
   if (inode.writing && (inode.writing->spoiled() || inode.writing->lost_lock)) {
-    const auto turn = take_turn(tree.loop, inode);
-    keep_old_pages(tree, inode);
-    if (tree.drafts.start_over(inode)) inode.entry.capability = {};
+    const auto turn = take_turn(core.loop, inode);
+    keep_old_pages(core, inode);
+    if (core.drafts.start_over(inode)) inode.entry.capability = {};
   }
-  if (inode.unpublished() && inode.writing->unheard) WICK_TRY(tree.drafts.sync(inode));
+  if (inode.unpublished() && inode.writing->unheard) WICK_TRY(core.drafts.sync(inode));
   // A reader that mirrors this machine's draft is as fresh as that is.
   if (const InodeRef draft = inode.follows;
       draft && draft->unpublished() && !draft->writing->only_appended()) {
-    catch_up(tree, inode);
+    catch_up(core, inode);
     return {};
   }
-  if (can_take_other_version(tree, inode) && WICK_TRY(newer_version(tree, inode)))
-    WICK_TRY(update_in_place(tree, inode, &takers));
-  return tell_linux(tree, inode);
+  if (can_take_other_version(core, inode) && WICK_TRY(newer_version(core, inode)))
+    WICK_TRY(update_in_place(core, inode, &takers));
+  return tell_linux(core, inode);
 }
 
-Result<void> update_for_lock(Tree& tree, Inode& locked, const Takers& takers) {
+Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
   std::vector<InodeRef> readers;
   if (!locked.directory) {
     locked.was_locked = true;
-    WICK_TRY(notice_displacement(tree, locked));
-    if (locked.parent) readers = tree.inodes.at_name(*locked.parent, locked.entry.name);
+    WICK_TRY(notice_displacement(core, locked));
+    if (locked.parent) readers = core.inodes.at_name(*locked.parent, locked.entry.name);
     std::erase_if(readers,
                   [&](const InodeRef& each) { return each->serial != locked.serial || each->handles == 0; });
     for (const InodeRef& each : readers) {
       if (each->unpublished() && each->writing->is_private() && !each->writing->lost_lock)
-        WICK_TRY(tree.drafts.sync(*each));
+        WICK_TRY(core.drafts.sync(*each));
       if (each->writing && each->writing->is(DraftState::saved)) each->writing->is_unseen = false;
     }
-    WICK_TRY(bring_up_to_date(tree, locked, takers));
+    WICK_TRY(bring_up_to_date(core, locked, takers));
   }
-  for (const InodeRef& inode : tree.drafts.open_files()) {
+  for (const InodeRef& inode : core.drafts.open_files()) {
     const std::shared_ptr<Writing> writing = inode->writing;
     if (inode.get() == &locked || !writing || writing->spoiled() || writing->lost_lock) continue;
     const bool is_takers =
         std::ranges::any_of(takers, [&](pid_t each) { return writing->openers.includes(each); });
     // A file that can never be named fails at its own save, and need not fail the lock.
     if (const Result<void> named =
-            is_takers && may_have_rival(*inode) ? prepare_to_lock(tree, *inode) : Result<void>();
+            is_takers && may_have_rival(*inode) ? prepare_to_lock(core, *inode) : Result<void>();
         !named && may_pass(named.error()))
       return named;
     // Nobody can read a stranger's log through its descriptor, and its appends go to any version.
     if (!is_takers && writing->has_appender && !writing->is_mappable) continue;
     // Nor does a stranger's follower keep the taker from its lock.
-    if (const Result<void> fresh = bring_up_to_date(tree, *inode, takers);
+    if (const Result<void> fresh = bring_up_to_date(core, *inode, takers);
         !fresh && (is_takers || fresh.error().code != Code::version_conflict))
       return fresh;
   }
   for (const InodeRef& each : readers) {
     if (each.get() != &locked && each->handles > 0 && !each->writing)
-      WICK_TRY(bring_up_to_date(tree, *each, takers));
+      WICK_TRY(bring_up_to_date(core, *each, takers));
   }
   return {};
 }
 
-Result<void> prepare_to_lock(Tree& tree, Inode& inode) {
+Result<void> prepare_to_lock(Core& core, Inode& inode) {
   Semaphore::Held turn;
   if (inode.entry.version == 0) {
-    tree.drafts.wait_for_releases();
-    turn = WICK_TRY(tree.drafts.take_turn_to_save(inode));
-    WICK_TRY(name_new_file(tree, inode));
+    core.drafts.wait_for_releases();
+    turn = WICK_TRY(core.drafts.take_turn_to_save(inode));
+    WICK_TRY(name_new_file(core, inode));
   }
-  take_stored_number(tree, inode);
+  take_stored_number(core, inode);
   return {};
 }
 

@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "mount/tree.h"
+#include "mount/files/core.h"
 
 namespace wick::mount {
 
@@ -15,19 +15,19 @@ using Takers = std::set<pid_t>;
 
 // For a lookup that has found this entry. Updates the name's files that are open for writing, and gives its
 // readers what has been added. Blocks.
-Result<void> update_open_files(Tree& tree, const Inode& parent, const Entry& entry);
+Result<void> update_open_files(Core& core, const Inode& parent, const Entry& entry);
 
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.
-Result<void> prepare_to_lock(Tree& tree, Inode& inode);
+Result<void> prepare_to_lock(Core& core, Inode& inode);
 // For a lock that has been granted. Publishes its file if that is private, and marks it as displaced if it
 // has left its name. Then updates it, and all that are open for writing, since the lock may guard them.
 // Blocks.
-Result<void> update_for_lock(Tree& tree, Inode& locked, const Takers& takers);
+Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers);
 // Makes the inode stand for its file's present version, with this machine's changes. Blocks.
-Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers);
+Result<void> bring_up_to_date(Core& core, Inode& inode, const Takers& takers);
 
 // Has Linux drop any stale pages, and take the present size.
-Result<void> tell_linux(Tree& tree, Inode& inode);
+Result<void> tell_linux(Core& core, Inode& inode);
 
 }  // namespace wick::mount

@@ -12,6 +12,7 @@
 #include "client/names/name_cache.h"
 #include "mount/files/inodes.h"
 #include "mount/freshness/page_fills.h"
+#include "mount/fuse/fuse.h"
 #include "wick/linux_loop.h"
 
 namespace wick::mount {

@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <charconv>
 
-#include "mount/files/writing.h"
-#include "mount/freshness/reads_under_way.h"
+#include "mount/files/pages.h"
+#include "mount/fuse/attributes.h"
 #include "platform/linux/turn_helper.h"
 
 namespace wick::mount {
@@ -22,68 +22,23 @@ bool reply_with(fuse_req_t request, const Reply& reply) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&reply), sizeof reply) == 0;
 }
 
-std::unexpected<Error> too_late() { return fail(Code::timeout, "another call kept the file busy"); }
-
 }  // namespace
 
-KernelTurns::KernelTurns(const Processes& processes, Inodes& inodes, KernelCache& kernel_cache,
-                         Descriptor helper)
-    : processes_(processes),
-      loop_(processes.loop()),
+KernelTurns::KernelTurns(LinuxLoop& loop, Inodes& inodes, Descriptor helper)
+    : loop_(loop),
       inodes_(inodes),
-      kernel_cache_(kernel_cache),
       helper_(std::move(helper)),
       folder_name_(fmt::format(".{:x}{:x}", loop_.random_below(UINT64_MAX), loop_.random_below(UINT64_MAX))),
       first_token_(kLeastToken + static_cast<int64_t>(loop_.random_below(kLeastToken))),
       changed_(loop_) {}
 
-Result<void> KernelTurns::run(Inode& inode, Instant deadline, const std::function<void()>& work) {
-  WICK_TRY(take(inode, deadline, work));
-  return {};
-}
-
-Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Change& change) {
-  // A file that nobody writes may also grow without Linux's turn. That must wait until Linux has this answer.
-  Semaphore::Held own_turn;
-  auto changing = changing_.end();
-  const Finally end([&] {
-    if (changing != changing_.end()) changing_.erase(changing);
-    changed_.notify_all();
-  });
-  const auto work = [&]() -> Result<void> {
-    const Finally let_writers_in([&] {
-      if (inode.writing) own_turn = {};
-    });
-    own_turn = take_turn(loop_, inode);
-    changing = changing_.insert(inode.id);
-    // Readers would be given the zeros that fill the old last page, if Linux heard of the new size first.
-    const uint64_t old_size = inodes_.attributes(inode).size;
-    inode.shown_size = old_size;
-    const Finally show([&] { inode.shown_size.reset(); });
-    std::optional<uint64_t> from = WICK_TRY(change());
-    if (inode.has_stale_pages) from = 0;
-    if (!from) return {};
-    const Capability version = inode.entry.capability;
-    // Linux first sends the pages that are dirty.
-    if (inode.writing) own_turn = {};
-    Result<void> dropped = kernel_cache_.drop_pages(inode, static_cast<off_t>(*from), 0, deadline);
-    if (!dropped || (from == 0 && inode.entry.capability == version)) inode.has_stale_pages = !dropped;
-    if (inode.writing && !inode.has_stale_pages) inode.writing->old_pages = nullptr;
-    if (inode.entry.size > old_size) outwait_reads(processes_, inode, old_size);
-    return dropped;
-  };
-  Result<void> outcome;
-  const OrderRef order = WICK_TRY(take(inode, deadline, [&] { outcome = work(); }));
-  if (!order) inode.size_in_linux.reset();
-  if (!order || !outcome) return outcome;
-  if (!changed_.wait_for([&] { return ended_ || order->stage != Stage::answered; }, deadline))
-    return too_late();
-  return {};
-}
-
-Result<void> KernelTurns::wait_for_changes(const Inode& inode, Instant deadline) {
-  if (!changed_.wait_for([&] { return !changing_.contains(inode.id); }, deadline)) return too_late();
-  return {};
+Result<bool> KernelTurns::run(Inode& inode, Instant deadline, const std::function<bool()>& work) {
+  bool waits = false;
+  const OrderRef order = WICK_TRY(take(inode, deadline, [&] { waits = work(); }));
+  if (order && waits &&
+      !changed_.wait_for([&] { return ended_ || order->stage != Stage::answered; }, deadline))
+    return turn_came_too_late();
+  return order != nullptr;
 }
 
 void KernelTurns::prepare() {
@@ -103,7 +58,7 @@ Result<KernelTurns::OrderRef> KernelTurns::take(Inode& inode, Instant deadline,
     if (!order) order = place(inode.shared_from_this());
     return order && order->stage != Stage::wanted;
   };
-  if (!changed_.wait_for(has_come, deadline)) return too_late();
+  if (!changed_.wait_for(has_come, deadline)) return turn_came_too_late();
   if (order && order->stage == Stage::missed && inode.handles > 0 && !ended_)
     return fail(Code::timeout, "the mount cannot reach the file in its own folder");
   work();
@@ -147,7 +102,7 @@ bool KernelTurns::takes_lookup(fuse_req_t request, fuse_ino_t parent, std::strin
   if (found) {
     inodes_.remember(found);
     out.nodeid = found->id;
-    out.attr = inodes_.attributes(*found);
+    out.attr = attributes_of(inodes_, *found);
   }
   if (!reply_with(request, out)) inodes_.forget(out.nodeid, 1);
   return true;
@@ -171,7 +126,7 @@ bool KernelTurns::takes_change(fuse_req_t request, fuse_ino_t id, const struct s
 
 void KernelTurns::answer(Order& order) {
   ++loop_.counter("mount_kernel_turns_total");
-  const fuse_attr_out out = {.attr = inodes_.attributes(*order.inode)};
+  const fuse_attr_out out = {.attr = attributes_of(inodes_, *order.inode)};
   order.stage = Stage::answered;
   order.inode->size_in_linux.reset();
   reply_with(std::exchange(order.request, nullptr), out);

@@ -3,18 +3,13 @@
 // A helper thread sets the file's access time, by a name in a hidden folder. Linux holds the lock from before
 // it asks the mount until it has taken in the answer. So no write call is half done meanwhile. And the file
 // gets the answer's size for certain, whereas Linux discards a size that a notice or a write has overtaken.
-//
-// Linux holds the same lock for a write, an `fsync`, a change of attributes, a change of the file's name, and
-// the GETATTR of a seek to the end. So those requests must never depend on a turn on their own file.
 #pragma once
 
 #include <array>
 #include <memory>
-#include <set>
 
 #include "mount/files/inodes.h"
-#include "mount/freshness/kernel_cache.h"
-#include "mount/fuse/processes.h"
+#include "mount/fuse/fuse.h"
 #include "platform/linux/descriptor.h"
 #include "wick/linux_loop.h"
 
@@ -23,18 +18,10 @@ namespace wick::mount {
 class KernelTurns {
  public:
   // `helper` is the socket of platform/linux/turn_helper.h.
-  KernelTurns(const Processes& processes, Inodes& inodes, KernelCache& kernel_cache, Descriptor helper);
+  KernelTurns(LinuxLoop& loop, Inodes& inodes, Descriptor helper);
 
-  // Runs `work` in a turn, or at once if nobody can be using the file any more. Blocks until the turn has
-  // come, but not after the work.
-  Result<void> run(Inode& inode, Instant deadline, const std::function<void()>& work);
-  // For a change of an open file's bytes that Linux has not asked for. `change` runs in Linux's turn and the
-  // inode's own, and gives the first offset that it has changed, if any. Blocks until Linux has dropped those
-  // pages and any stale ones, and has the size. The caller has neither turn.
-  using Change = std::function<Result<std::optional<uint64_t>>()>;
-  Result<void> change_bytes(Inode& inode, Instant deadline, const Change& change);
-  // Blocks while another caller is in `change_bytes` for the file.
-  Result<void> wait_for_changes(const Inode& inode, Instant deadline);
+  // As `Pages::in_turn`.
+  Result<bool> run(Inode& inode, Instant deadline, const std::function<bool()>& work);
   // Has Linux learn the hidden folder. That takes the root's lock, which a later turn's waiter may hold.
   void prepare();
 
@@ -68,17 +55,13 @@ class KernelTurns {
   void answer(Order& order);
   void receive();
 
-  const Processes& processes_;
   LinuxLoop& loop_;
   Inodes& inodes_;
-  KernelCache& kernel_cache_;
   Descriptor helper_;
   std::string folder_name_;
   int64_t first_token_;
   InodeRef folder_;
   std::array<OrderRef, kSlots> slots_;
-  std::multiset<uint64_t>
-      changing_;  // The ids of the inodes whose bytes have changed in a turn that has not ended.
   bool ended_ = false;
   Signal changed_;
   std::unique_ptr<LinuxLoop::Watch> watch_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "mount/files/handles.h"
 #include "mount/fuse/detached.h"
-#include "mount/fuse/open_files.h"
 #include "mount/fuse/proc_folder.h"
 
 namespace wick::mount {

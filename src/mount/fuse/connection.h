@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "mount/files/reads_in_hand.h"
+#include "mount/files/releases.h"
 #include "mount/fuse/busy_poll.h"
 #include "mount/fuse/fuse.h"
 #include "wick/linux_loop.h"
@@ -15,7 +15,7 @@ namespace wick::mount {
 inline constexpr size_t kMaxWrite = 1 << 20;
 inline constexpr size_t kMessageSize = kMaxWrite + 4096;
 
-class Connection {
+class Connection final : public RequestQueue {
  public:
   using Message = std::shared_ptr<char[]>;
 
@@ -28,9 +28,8 @@ class Connection {
 
   // Starts serving. `on_request` is called before each operation. Neither function may block.
   void listen(std::function<void(const fuse_in_header&)> on_request, std::function<void()> on_end);
-  // Dispatches the requests that Linux has queued. Never blocks.
-  void drain();
-  ReadsInHand& reads() { return reads_; }
+  void drain() override;
+  ReadsInHand& reads() override { return reads_; }
   // Whether a descriptor that bypasses the pages can have a shared mapping, as from Linux 6.6 on.
   bool maps_direct_files() const { return maps_direct_files_; }
   // Ends the connection, so that every call that waits for it fails.

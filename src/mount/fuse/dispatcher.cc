@@ -338,7 +338,7 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     request.answer();
     inode->readers.erase(handle);
     inode->write_handles.erase(handle);
-    return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, handle); });
+    return tree.locks.release(*inode, handle, [&] { return release_file(tree.core, inode, handle); });
   };
   start_even_if_fenced(raw, release, inode_at(raw, id));
 }
@@ -354,7 +354,7 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
   }
   const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request, const InodeRef& inode) {
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
-    const uint64_t handle = new_handle(tree, request.thread());
+    const uint64_t handle = new_handle(tree.inodes, request.thread());
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
     if (tree.inputs.is_lister(request.thread())) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
@@ -459,10 +459,10 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       if (by_handle) note_size_asker(*inode, request.thread());
       // No read of the end may begin while the file grows, since it could be given the zeros of the old last
       // page.
-      std::ignore = tree.kernel_turns.wait_for_changes(*inode, tree.client.deadline());
+      std::ignore = tree.core.turns.wait_for_changes(*inode, tree.client.deadline());
       if (writes) return get_attributes(tree, request, inode);
       collect_all_stores(tree, *inode);
-      catch_up(tree, *inode);
+      catch_up(tree.core, *inode);
       if (has_lost_place(*inode)) return request.refuse(ESTALE);
       return get_attributes(tree, request, inode);
     };

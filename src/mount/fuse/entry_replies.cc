@@ -1,5 +1,7 @@
 #include "mount/fuse/entry_replies.h"
 
+#include "mount/fuse/attributes.h"
+
 namespace wick::mount {
 namespace {
 
@@ -32,7 +34,7 @@ fuse_entry_out EntryReplies::describe(const InodeRef& inode, bool is_kept) {
   return {.nodeid = inode->id,
           .entry_valid = timeout,
           .attr_valid = attributes_timeout(*inode),
-          .attr = inodes_.attributes(*inode)};
+          .attr = attributes_of(inodes_, *inode)};
 }
 
 bool EntryReplies::answer(Request& request, const InodeRef& inode, bool is_kept) {

@@ -9,7 +9,7 @@ namespace wick::mount {
 inline std::optional<std::string> path_of(const Inode& inode) {
   const Inode* top = &inode;
   for (size_t depth = 0; top->parent && depth < kDeepestHinted; ++depth) top = top->parent.get();
-  if (top->id != FUSE_ROOT_ID) return std::nullopt;
+  if (top->id != kRootId) return std::nullopt;
   return inode.parent ? Place{inode.parent, inode.entry.name}.path().substr(1) : "";
 }
 

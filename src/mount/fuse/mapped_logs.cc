@@ -25,7 +25,7 @@ void collect_all_stores(Tree& tree, const Inode& follower) {
 Result<void> collect_stores(Tree& tree, Inode& follower, uint64_t offset, size_t size) {
   if (const InodeRef log = follower.split_from; follows_mappable_log(follower) && offset < log->entry.size)
     WICK_TRY(tree.kernel_cache.drop_pages(*log, static_cast<off_t>(offset), size, tree.client.deadline()));
-  if (follower.follows_log && offset + size > follower.entry.size) catch_up(tree, follower);
+  if (follower.follows_log && offset + size > follower.entry.size) catch_up(tree.core, follower);
   return {};
 }
 

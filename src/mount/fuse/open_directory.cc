@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "mount/fuse/attributes.h"
+
 namespace wick::mount {
 
 ListingReply::ListingReply(Tree& tree, Request& request, size_t size, bool plus)
@@ -24,7 +26,7 @@ void ListingReply::add(const Entry& entry, uint64_t number, const InodeRef& inod
   const fuse_dirent dirent = {.ino = number,
                               .off = next,
                               .namelen = static_cast<uint32_t>(entry.name.size()),
-                              .type = IFTODT(Inodes::type_of(entry.kind))};
+                              .type = IFTODT(type_of(entry.kind))};
   std::memcpy(record, &dirent, FUSE_NAME_OFFSET);
   std::ranges::copy(entry.name, record + FUSE_NAME_OFFSET);
 }

@@ -14,50 +14,36 @@
 #include <string_view>
 #include <vector>
 
+#include "mount/files/process_facts.h"
 #include "wick/linux_loop.h"
 
 namespace wick::mount {
 
 class ProcFolder;
 
-// A thread that is waiting in a close.
-struct Closer {
-  // Its descriptors can be looked at only while it is running.
-  enum class Stage : uint8_t { running, in_execve, exiting };
-
-  pid_t process = 0;
-  Stage stage = Stage::running;
-  int signal = 0;  // The one that is ending it, unless Linux hides that.
-};
-
 // One that is blocked waits where no signal reaches it. One at rest is asleep otherwise, stopped or gone.
 enum class ThreadState : uint8_t { runnable, blocked, at_rest };
 
-class Processes {
+class Processes final : public ProcessFacts {
  public:
   // `device` is the mount's MAJOR:MINOR, unless it is a job's.
   Processes(LinuxLoop& loop, int proc_descriptor, bool for_job, std::string device);
 
-  // The process that a thread belongs to; the thread itself if that is unknown.
-  pid_t process_of(pid_t thread) const;
+  pid_t process_of(pid_t thread) const override;
   // 0 if it has none, or that is unknown.
   pid_t parent_of(pid_t process) const;
   bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
-  Closer closer(pid_t thread) const;
-  bool has_ended(pid_t process) const;
-  bool may_inspect(pid_t thread) const;
+  Closer closer(pid_t thread) const override;
+  bool has_ended(pid_t process) const override;
+  bool may_inspect(pid_t thread) const override;
   // Rounded down. One of its threads must be waiting for the mount.
   Duration started_after_boot(pid_t process) const;
-  bool for_job() const { return for_job_; }
+  bool for_job() const override { return for_job_; }
 
-  // Whether that descriptor is open for writing to the inode. The thread must be waiting for the mount, and
-  // not in `execve`.
-  bool writes_to(pid_t thread, int descriptor, uint64_t inode_number) const;
-  // The same for all its descriptors, unless it has very many.
-  bool any_descriptor_writes_to(pid_t thread, uint64_t inode_number) const;
-  // These two are for any process, and block.
-  bool has_as_standard_error(pid_t process, uint64_t inode_number) const;
-  bool has_mapped(pid_t process, uint64_t inode_number) const;
+  bool writes_to(pid_t thread, int descriptor, uint64_t inode_number) const override;
+  bool any_descriptor_writes_to(pid_t thread, uint64_t inode_number) const override;
+  bool has_as_standard_error(pid_t process, uint64_t inode_number) const override;
+  bool has_mapped(pid_t process, uint64_t inode_number) const override;
 
   // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
   // programs count on that.

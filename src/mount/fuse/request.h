@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "mount/files/call.h"
 #include "mount/fuse/fuse.h"
 #include "mount/fuse/processes.h"
 #include "wick/bytes.h"
@@ -23,16 +24,16 @@ namespace wick::mount {
 // again later, and the servers may name the version of an earlier close.
 Result<void> outcome_of_save(Result<void> saved);
 
-class Request {
+class Request final : public Call {
  public:
   Request(Loop& loop, const Processes& processes, fuse_req_t request);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
-  ~Request();
+  ~Request() override;
 
-  pid_t thread() const { return thread_; }
+  pid_t thread() const override { return thread_; }
   uid_t user() const { return user_; }
-  bool is_answered() const { return unanswered_ == nullptr; }
+  bool is_answered() const override { return unanswered_ == nullptr; }
 
   bool answer(std::string_view bytes = {});
   void answer_in_parts(std::span<const Bytes> parts);  // May block.
@@ -44,11 +45,9 @@ class Request {
   // Runs a wait that any signal ends, as one for a lock. False if one did, and the wait has been cancelled.
   bool until_interrupted(const std::function<void()>& wait);
 
-  // From now on no signal ends the call. False if one has done so already.
-  bool see_through();
+  bool see_through() override;
 
-  // For a handler to return: the request has been dealt with.
-  Result<void> refuse(int error_number);
+  Result<void> refuse(int error_number) override;
   void refuse(const Error& error);
 
  private:

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
-#include "mount/fuse/open_files.h"
+#include "mount/files/handles.h"
 #include "mount/tree.h"
 #include "protocol/safety_times.h"
 

@@ -2,8 +2,8 @@
 #include <ranges>
 
 #include "client/claims/claimant.h"
+#include "mount/files/handles.h"
 #include "mount/files/updates.h"
-#include "mount/fuse/open_files.h"
 #include "mount/tree.h"
 #include "protocol/safety_times.h"
 

@@ -177,7 +177,7 @@ std::string DeclaredOutputs::path_of(Place place) const {
     const Inode* top = place.parent.get();
     while (top->parent) top = top->parent.get();
     const auto above = removed_.find(top->entry.capability.object);
-    if (top->id == FUSE_ROOT_ID || above == removed_.end()) break;
+    if (top->id == kRootId || above == removed_.end()) break;
     place = above->second;
     path.insert(0, place.path());
   }

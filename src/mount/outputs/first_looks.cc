@@ -78,7 +78,7 @@ std::optional<Entry> FirstLooks::first_seen(const Place& output) const {
 std::vector<Place> FirstLooks::places() const {
   std::vector<Place> found;
   for (const Look& look : looks_ | std::views::values) {
-    if (look.place.parent->parent || look.place.parent->id == FUSE_ROOT_ID) found.push_back(look.place);
+    if (look.place.parent->parent || look.place.parent->id == kRootId) found.push_back(look.place);
   }
   return found;
 }

@@ -111,7 +111,7 @@ void IndexFeeder::will_change(const Inode& parent, std::string_view name) {
 void IndexFeeder::will_change(const Inode& inode) {
   if (inode.parent) will_change(*inode.parent, inode.entry.name);
   if (inode.directory) mark(preload::time_mark_of(inode.entry.capability.object));
-  if (inode.id == FUSE_ROOT_ID) mark_for_good(preload::kRootEntryMark);
+  if (inode.id == kRootId) mark_for_good(preload::kRootEntryMark);
 }
 
 const CachedDirectory* IndexFeeder::cached(const Directory& directory) {
@@ -124,7 +124,7 @@ IndexFeeder::Directory* IndexFeeder::find(const Inode& directory) {
   std::vector<const Inode*> chain;
   const Inode* top = &directory;
   for (; top->parent && chain.size() < kDeepestHinted; top = top->parent.get()) chain.push_back(top);
-  Directory* found = top->id == FUSE_ROOT_ID ? index_->root() : nullptr;
+  Directory* found = top->id == kRootId ? index_->root() : nullptr;
   for (const Inode* inode : chain | std::views::reverse) {
     if (found == nullptr) break;
     Directory& parent = *found;
