@@ -403,6 +403,19 @@ void Drafts::refuse_rivals() {
   }
 }
 
+void Drafts::check_invariants() const {
+  for (const auto& [id, inode] : open_) {
+    const Writing* writing = inode->writing.get();
+    WICK_CHECK(writing != nullptr && writing->handles > 0 && writing->handles <= inode->handles);
+    // A follower has no writer, and a file that is open is held only by its release.
+    WICK_CHECK(!inode->follows && !inode->emptied && (!held_.contains(id) || writing->closing));
+    WICK_CHECK(writing->draft || writing->has_saved_bytes);
+    for (const std::weak_ptr<Inode>& each : inode->split_off) WICK_CHECK(each.lock() != inode);
+  }
+  for (const uint64_t id : covered_ | std::views::keys) WICK_CHECK(open_.contains(id));
+  WICK_CHECK(for_job_ || held_.empty());
+}
+
 std::vector<InodeRef> Drafts::held_files() const { return values_of(held_); }
 
 }  // namespace wick::mount

@@ -137,6 +137,9 @@ class Drafts {
   void stop() { stopped_ = true; }
   void connection_ended();
 
+  // Checks what holds of all the drafts between any two steps. It takes time for each, so only tests call it.
+  void check_invariants() const;
+
   // Called after each write or truncation, in the inode's turn. It may block.
   std::function<void(Inode&)> on_changed = [](Inode&) {};
 
