@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "cache/mount_model.h"
-#include "client/claims/pending_version.h"
 #include "directory/name_space.h"
+#include "support/pending_version.h"
 #include "support/sim_cluster.h"
 
 namespace wick::test {

@@ -5,14 +5,15 @@
 
 #include "client/claims/claim.h"
 #include "client/claims/claimant.h"
-#include "client/claims/pending_version.h"
 #include "client/claims/reservation.h"
+#include "client/claims/staged_version.h"
 #include "client/leases/leases.h"
 #include "client/names/name_cache.h"
 #include "client/names/name_calls.h"
 #include "directory/name_space.h"
 #include "protocol/safety_times.h"
 #include "servers/directory/peers.wick.h"
+#include "support/pending_version.h"
 
 namespace wick::test {
 namespace {
@@ -370,6 +371,21 @@ TEST(Claims, AChangerDoesNotCacheANameThatAnothersPendingVersionHides) {
   });
 }
 
+TEST(Claims, APendingVersionsHolderIsToldWhetherItHasARival) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability top = names.make("/top");
+    const auto reserved = must(names.reserve({top, {"shared"}}));
+    cluster.on("w0", [&](Client& user) {
+      for (const std::string name : {"shared", "own"}) {
+        const Client client = Claimant::for_client(user);
+        PendingVersion pending(client, {top, {name}}, [] {});
+        must(pending.save(must(Files(client).draft()->upload()), {}));
+        EXPECT_EQ(pending.met_no_rival(), name == "own");
+      }
+    });
+  });
+}
+
 TEST(Claims, ANameWithAnothersPendingVersionCannotBeReserved) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Target lock{names.make("/top"), {"lock"}};
@@ -420,9 +436,9 @@ TEST(Claims, StagedVersionsInSeveralGroupsAreNamedAllOrNotAtAllWhileServersFail)
     int successes = 0;
     for (int round = 1; round <= 30; ++round) {
       Client client = Claimant::for_client(cluster.client());
-      std::vector<std::unique_ptr<PendingVersion>> staged;
+      std::vector<std::unique_ptr<StagedVersion>> staged;
       for (const Target& output : outputs) {
-        staged.push_back(std::make_unique<PendingVersion>(client, output));
+        staged.push_back(std::make_unique<StagedVersion>(client, output));
         must(staged.back()->save(upload_of(client, std::to_string(round)),
                                  {.if_version = must(names.lookup(output)).version}));
       }
@@ -434,7 +450,7 @@ TEST(Claims, StagedVersionsInSeveralGroupsAreNamedAllOrNotAtAllWhileServersFail)
         cluster.loop().sleep_for(round * 200us);
         cluster.restart(cluster.leader(group_holding(victim.start)));
       });
-      const auto published = PendingVersion::publish_together(staged);
+      const auto published = StagedVersion::publish_together(staged);
       faults.join();
       EXPECT_EQ(published.has_value(), !conflicts);
       successes += published ? 1 : 0;

@@ -3,9 +3,9 @@
 
 #include "client/claims/claimant.h"
 #include "client/claims/name_claim.h"
-#include "client/claims/pending_version.h"
 #include "client/names/name_cache.h"
 #include "directory/name_space.h"
+#include "support/pending_version.h"
 
 namespace wick::test {
 namespace {

@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "client/claims/claimant.h"
-#include "client/claims/pending_version.h"
 #include "client/names/name_cache.h"
 #include "directory/name_space.h"
+#include "support/pending_version.h"
 
 namespace wick::test {
 namespace {

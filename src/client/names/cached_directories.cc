@@ -30,7 +30,6 @@ void CachedDirectory::set(const std::string& name, Answer answer) {
 void CachedDirectory::forget(std::string_view name) {
   modified.reset();
   modified_for.reset();
-  quiet_spell = nullptr;
   if (mirror) mirror->forget(name);
   if (name == kDirectoryTime) return;
   const auto found = names_.find(name);

@@ -66,8 +66,7 @@ class CachedDirectory {
   uint32_t misses = 0;           // How many calls would have been saved by caching the whole directory.
   uint32_t misses_in_a_row = 0;  // With no long pause between them.
   Instant last_miss = Instant::min();
-  std::shared_ptr<Mirror> mirror;     // Null unless it has been found busy.
-  std::shared_ptr<void> quiet_spell;  // As in `NameCache`. Null until it is asked for.
+  std::shared_ptr<Mirror> mirror;  // Null unless it has been found busy.
   uint32_t files_read = 0;
   uint32_t files_read_by_catch_up = 0;  // That count, when the mirror last asked for changes.
   bool files_prefetched = false;

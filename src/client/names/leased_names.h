@@ -37,7 +37,6 @@ class LeasedNames final : public NameCache, public LeasedCache {
                                                                 std::string_view name, bool last) override;
   Result<PrefetchedPaths> prefetch(const Client& client, const PathPrefetch& wanted) override;
   const CachedDirectory* cached(const Capability& directory) override { return directories_.find(directory); }
-  std::weak_ptr<void> quiet_spell(const Capability& directory) override;
   void note_read(const Client& client, const Capability& directory, const Capability& parent) override;
   Result<void> change(const Client& client, std::span<TouchedName> touched,
                       const std::function<Result<void>(const proto::LeaseRequest&)>& send) override;

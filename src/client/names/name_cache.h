@@ -109,10 +109,6 @@ class NameCache {
   // copies it, and is kept true by the same leases. It lasts until the caller blocks.
   virtual const CachedDirectory* cached(const Capability& directory) = 0;
 
-  // It lives until this node is told of a change to the directory. So while it does, and the group's lease
-  // runs, no other node has changed anything there since this call. Never blocks.
-  virtual std::weak_ptr<void> quiet_spell(const Capability& directory) = 0;
-
   // For a caller that can also walk a path without the cache: as `lookup`, but it gives nothing unless the
   // name is asked for often enough that a lease pays. `last` says that the name ends a path.
   virtual Result<std::optional<std::optional<Entry>>> lookup_if_popular(const Client& client,

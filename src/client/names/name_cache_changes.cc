@@ -142,9 +142,7 @@ Result<void> LeasedNames::while_changing(const Client& client, std::span<Touched
     const OwnChange record{.covered = covered, .disturbed = own_changes_.contains(name)};
     const uint64_t claimant = claimant_of(client);
     const auto time = each.is_guess && cached != nullptr ? cached->time_for(claimant) : std::nullopt;
-    const std::shared_ptr<void> spell = cached != nullptr ? cached->quiet_spell : nullptr;
     leases_.forget(name.first, name.second);
-    if (spell) directories_.find(each.directory)->quiet_spell = spell;
     if (time) directories_.find(each.directory)->modified_for = {claimant, *time};
     records.emplace_back(&each, own_changes_.emplace(name, record));
   }
@@ -174,13 +172,6 @@ Result<void> LeasedNames::while_changing(const Client& client, std::span<Touched
   succeeded = outcome.has_value();
   may_yet_happen = !outcome && outcome.error().code == Code::outcome_unknown;
   return outcome;
-}
-
-std::weak_ptr<void> LeasedNames::quiet_spell(const Capability& directory) {
-  CachedDirectory* cached = directories_.find(directory);
-  if (cached == nullptr || !cached->whole()) return {};
-  if (!cached->quiet_spell) cached->quiet_spell = std::make_shared<bool>();
-  return cached->quiet_spell;
 }
 
 void LeasedNames::forget(uint64_t object, std::string_view name) {

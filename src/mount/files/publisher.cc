@@ -1,7 +1,7 @@
 #include "mount/files/publisher.h"
 
 #include "client/claims/claimant.h"
-#include "client/claims/pending_version.h"
+#include "client/claims/staged_version.h"
 #include "client/leases/permits.h"
 #include "mount/files/footing.h"
 #include "mount/files/others_lines.h"
@@ -217,7 +217,7 @@ Result<std::vector<Entry>> Publisher::name_in_one_directory(std::span<const Inod
 }
 
 Result<std::vector<Entry>> Publisher::name_in_several_directories(std::span<const InodeRef> inodes) {
-  std::vector<std::unique_ptr<PendingVersion>> staged(inodes.size());
+  std::vector<std::unique_ptr<StagedVersion>> staged(inodes.size());
   WICK_TRY(
       parallel_for(client_.session.loop(), inodes.size(), kUploadsAtOnce, [&](size_t index) -> Result<void> {
         Inode& inode = *inodes[index];
@@ -230,11 +230,11 @@ Result<std::vector<Entry>> Publisher::name_in_several_directories(std::span<cons
           inode.writing->draft = Files(client_).draft(&saved);
         }
         const NameChange change = WICK_TRY(change_for(inode));
-        staged[index] = std::make_unique<PendingVersion>(client_, inode.target());
+        staged[index] = std::make_unique<StagedVersion>(client_, inode.target());
         WICK_TRY(staged[index]->save(std::get<Upload>(change.action), change.options));
         return {};
       }));
-  return PendingVersion::publish_together(staged);
+  return StagedVersion::publish_together(staged);
 }
 
 Result<NameChange> Publisher::change_for(Inode& inode) {

@@ -3,8 +3,7 @@
 // Whoever else reads or changes the name asks this node first. If this node is silent, the servers name the
 // version themselves. One that *lapses* they leave to this node, but only until the name next changes.
 //
-// This release's mounts only stage versions. The rest is what those of 0.4.0 do, which the servers still
-// honour.
+// This is what mounts of 0.4.0 do, which the servers still honour.
 #pragma once
 
 #include <functional>
@@ -31,9 +30,6 @@ class PendingVersion {
   // asker is shown the old version. It must not destroy this object.
   PendingVersion(const Client& client, const Target& target, std::function<void()> on_recall);
 
-  // One that is *staged* for `publish_together`. Nobody asks about it, and the servers never name it.
-  PendingVersion(const Client& client, const Target& target) : PendingVersion(client, target, nullptr) {}
-
   // For a holder that tells nobody of a close before the version is named. The version then lapses, since its
   // writer may not have finished.
   void leave_to_holder() { lapses_ = true; }
@@ -53,12 +49,7 @@ class PendingVersion {
                                                  const std::optional<Sequel>& sequel);
   // Whether its name is new, and nobody else can have used that or been shown the version.
   bool is_undisturbed() const { return saved_ && is_alone_ && client_.session.loop().now() < safe_until_; }
-  // The entry that it was saved as, if a lookup that waited for its naming would be sure to find that. It may
-  // be called during `publish`. The result lasts until the caller blocks.
-  const Entry* sure_entry() const;
-  // Names staged versions in one step, wherever their directories are. Gives the entries, without versions.
-  static Result<std::vector<Entry>> publish_together(
-      std::span<const std::unique_ptr<PendingVersion>> versions);
+  bool met_no_rival() const { return met_no_rival_; }
   Result<void> withdraw();
   // Whether the entry has the bytes that were last saved.
   bool is_ours(const Entry& entry) const {
@@ -80,13 +71,13 @@ class PendingVersion {
   std::string name_;
   std::function<void()> on_recall_;
   bool lapses_ = false;
-  bool is_alone_ = false;        // As in `Changed`.
+  bool is_alone_ = false;  // These two are as in `Changed`.
+  bool met_no_rival_ = false;
   bool outlived_close_ = false;  // The servers may have been told that it lapses for that reason.
   uint64_t number_ = 0;          // As in `ClaimTerms`.
   std::optional<Entry> saved_;
   NameOptions saved_with_;
-  std::weak_ptr<void> quiet_spell_;  // The directory's, from before the last save, if that met no rival.
-  Instant safe_until_ = {};          // The servers do not name the version before this time or a recall.
+  Instant safe_until_ = {};  // The servers do not name the version before this time or a recall.
   google::protobuf::RepeatedField<uint64_t> saved_under_;  // The locks that were in use.
   std::unique_ptr<Claim> claim_;  // From the first save until it is published or withdrawn.
   std::unique_ptr<Threads> watch_;

@@ -1,8 +1,5 @@
-#include "client/claims/pending_version.h"
+#include "support/pending_version.h"
 
-#include <map>
-
-#include "client/leases/leases.h"
 #include "client/names/name_calls.h"
 #include "protocol/claim.wick.h"
 #include "protocol/safety_times.h"
@@ -45,7 +42,7 @@ Result<std::vector<Entry>> PendingVersion::send(const NameChange& change, proto:
     if (entries.size() < touched.size()) return fail(Code::outcome_unknown, "the reply is malformed");
     is_alone_ = changed.is_alone();
     name_calls::take_news(changed, touched);
-    if (!changed.has_no_rival()) quiet_spell_.reset();
+    met_no_rival_ = changed.has_no_rival();
     if (!sent.has_publish()) return {};
     const bool stays = !sent.has_sequel() || sent.sequel().kind() == Sequel::Kind::HARD_LINK;
     touched[0].afterwards.emplace(stays ? std::optional(entries.back()) : std::nullopt);
@@ -57,7 +54,7 @@ Result<std::vector<Entry>> PendingVersion::send(const NameChange& change, proto:
 
 proto::RecallReply PendingVersion::recalled(const proto::RecallRequest& /*request*/) {
   safe_until_ = {};
-  if (on_recall_) on_recall_();
+  on_recall_();
   return Claim::answer(proto::RecallReply::KEPT);
 }
 
@@ -73,24 +70,14 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   const NameChange change{name_, upload, options};
   name_calls::write_edit(client_.session.loop(), change, edit, bulk);
   *edit.mutable_claim() = claim_->terms();
-  edit.mutable_claim()->set_staged(!on_recall_);
   edit.mutable_claim()->set_lapses(lapses_);
   edit.mutable_claim()->set_number(++number_);
   watch_ = nullptr;
   outlived_close_ = false;
   saved_.reset();
   saved_with_ = options;
-  quiet_spell_ = client_.session.name_cache().quiet_spell(directory_);
   saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk, true)).front();
   return saved_->file();
-}
-
-// Once the naming has been committed, nobody recalls the version any more. But the lease tells of any change.
-const Entry* PendingVersion::sure_entry() const {
-  const Instant now = client_.session.loop().now();
-  const bool is_sure = saved_ && now < safe_until_ && !quiet_spell_.expired() &&
-                       now < client_.session.leases().use(group_of(directory_.object));
-  return is_sure ? &*saved_ : nullptr;
 }
 
 Result<void> PendingVersion::amend(bool lapses) {
@@ -170,33 +157,6 @@ void PendingVersion::end_named(const NameOptions& options) {
   if (options.reservation != nullptr) options.reservation->mark_used();
   claim_->ended();
   claim_ = nullptr;
-}
-
-Result<std::vector<Entry>> PendingVersion::publish_together(
-    std::span<const std::unique_ptr<PendingVersion>> versions) {
-  const Client& client = versions.front()->client_;
-  proto::BatchRequest request;
-  std::map<std::string, proto::BatchRequest::Part*> parts;
-  std::vector<TouchedName> touched;
-  for (const auto& version : versions) {
-    WICK_CHECK(version->claim_ && version->saved_ && !version->on_recall_);
-    proto::BatchRequest::Part*& part = parts[version->directory_.wire()];
-    if (part == nullptr) (part = request.add_parts())->set_directory(version->directory_.wire());
-    *part->mutable_changes()->add_edits() = version->naming(version->saved_with_);
-    touched.push_back({version->directory_, version->name_});
-  }
-  WICK_TRY(name_calls::send_change(client, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
-    *request.mutable_origin() = origin;
-    WICK_TRY(proto::DirectoryStub(client.session.kernel())
-                 .batch(versions.front()->directory_, request, {client.deadline()}));
-    return {};
-  }));
-  std::vector<Entry> entries;
-  for (const auto& version : versions) {
-    version->end_named(version->saved_with_);
-    entries.push_back(*version->saved_);
-  }
-  return entries;
 }
 
 Result<void> PendingVersion::withdraw() {
