@@ -131,6 +131,15 @@ class LogOrderTest(MountTest):
             self.assertEqual(follower("assert os.fstat(f.fileno()).st_mode == 0o100664"), "ok")
         self.assertEqual((self.b / "log").stat().st_mode, 0o100664)
 
+    def test_a_follower_of_a_log_that_was_emptied_here_keeps_nobody_from_its_lock(self):
+        (self.a / "log").write_text("first\n")
+        taker = Holder(self, self.a)
+        follower, own = self.open("rb"), self.open("ab")
+        self.assertEqual(taker("log = open('log', 'w+b', 0); os.fsync(log.fileno())"), "ok")
+        own.write(b"own\n")
+        self.assertEqual(taker(r"fcntl.flock(log, fcntl.LOCK_EX); assert log.read() == b'own\n'"), "ok")
+        self.assertEqual(follower.read(), b"own\n")
+
     def test_a_reader_that_shares_a_draft_gets_the_others_lines_at_its_end(self):
         with open(self.a / "log", "wb", buffering=0) as first:
             follower, own = self.open("rb"), self.open("ab")

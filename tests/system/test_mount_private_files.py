@@ -84,6 +84,14 @@ class PrivateFiles(MountTest):
             self.assertEqual(writer(f"f.write(b'{letter}'); {close}"), "ok")
             self.assertEqual((self.b / "f").read_text(), text)
 
+    def test_an_emptiers_last_close_publishes_it_even_if_that_is_of_an_older_descriptor(self):
+        (self.a / "f").write_text("old")
+        emptier, other = Holder(self, self.a), Holder(self, self.a)
+        self.assertEqual(emptier("f = open('f', 'r+b', 0); open('f', 'wb').close(); f.write(b'new')"), "ok")
+        self.assertEqual(other("f = open('f', 'r+b')"), "ok")
+        self.assertEqual(emptier("f.close()"), "ok")
+        self.assertEqual((self.b / "f").read_text(), "new")
+
     def test_an_exclusive_file_shows_once_another_machine_has_been_refused_its_name(self):
         creator = Holder(self, self.a)
         self.assertEqual(creator("f = open('lock', 'xb', 0); f.write(b'half')"), "ok")

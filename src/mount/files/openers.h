@@ -15,7 +15,7 @@ class Openers {
  public:
   void add(pid_t process, uint64_t handle, bool appends = false) {
     all_.emplace(process, handle);
-    recent_.emplace(process, handle);
+    recent_.insert(process);
     if (appends) appending_.insert(handle);
   }
   // Nothing is left of the earlier openers' work, so their closes and deaths say nothing of the file.
@@ -25,7 +25,7 @@ class Openers {
     if (const auto gone = std::ranges::find_if(all_, is_its); gone != all_.end())
       last_released_ = gone->first;
     std::erase_if(all_, is_its);
-    std::erase_if(recent_, is_its);
+    std::erase_if(recent_, [&](pid_t process) { return !includes(process); });
     std::erase_if(opening_, is_its);
     appending_.erase(handle);
   }
@@ -39,9 +39,14 @@ class Openers {
     return open ? open.mapped() : 0;
   }
 
-  bool includes(pid_t process) const { return has(all_, process); }
+  bool includes(pid_t process) const {
+    const auto found = all_.lower_bound({process, 0});
+    return found != all_.end() && found->first == process;
+  }
   // Whether its close or death counts for a private file.
-  bool decides(pid_t process) const { return has(recent_.empty() ? all_ : recent_, process); }
+  bool decides(pid_t process) const {
+    return recent_.empty() ? includes(process) : recent_.contains(process);
+  }
   bool any_appends() const { return !appending_.empty(); }
   std::set<pid_t> processes() const {
     const auto keys = all_ | std::views::keys;
@@ -51,15 +56,8 @@ class Openers {
   std::set<pid_t> with_closers() const { return all_.empty() ? std::set{last_released_} : processes(); }
 
  private:
-  using Opens = std::set<std::pair<pid_t, uint64_t>>;  // Processes and their handles.
-
-  static bool has(const Opens& opens, pid_t process) {
-    const auto found = opens.lower_bound({process, 0});
-    return found != opens.end() && found->first == process;
-  }
-
-  Opens all_;
-  Opens recent_;  // Since it was last emptied.
+  std::set<std::pair<pid_t, uint64_t>> all_;  // Processes and their handles.
+  std::set<pid_t> recent_;  // Those of them that have opened it since it was last emptied, or emptied it.
   std::set<uint64_t> appending_;
   std::map<pid_t, uint64_t> opening_;  // By thread.
   pid_t last_released_ = 0;

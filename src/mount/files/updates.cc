@@ -276,11 +276,11 @@ Result<void> bring_up_to_date(Core& core, Inode& inode, const Takers& takers) {
     if (core.drafts.start_over(inode)) inode.entry.capability = {};
   }
   if (inode.unpublished() && inode.writing->unheard) WICK_TRY(core.drafts.sync(inode));
-  // A reader that mirrors this machine's draft is as fresh as that is.
-  if (const InodeRef draft = inode.follows;
-      draft && draft->unpublished() && !draft->writing->only_appended()) {
+  // A reader that mirrors this machine's edit is as fresh as that is. One of a log first has its lines saved.
+  if (const InodeRef draft = inode.follows; draft && draft->unpublished()) {
+    const bool is_edit = !draft->writing->only_appended();
     catch_up(core, inode);
-    return {};
+    if (is_edit) return {};
   }
   if (can_take_other_version(core, inode) && WICK_TRY(newer_version(core, inode)))
     WICK_TRY(update_in_place(core, inode, &takers));
