@@ -31,7 +31,7 @@ SERVER_SIDE = {"shards", "replica"}
 
 # The mount's core runs in the simulator too, so it reaches Linux only through its own interfaces.
 SIMULATED = {"mount/names", "mount/files"}
-REAL_LINUX = re.compile(r"platform/linux/|wick/linux_loop|preload/|fuse|linux/|syslog|thread$|future$|filesystem$")
+REAL_LINUX = re.compile(r"platform/linux/|wick/linux_loop|preload/|fuse|linux/|syslog|thread$|future$")
 
 # The layers of the headers in include/wick. The rest are the client's.
 PUBLIC = {
