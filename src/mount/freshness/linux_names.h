@@ -15,6 +15,7 @@
 
 #include "client/leases/kept_names.h"
 #include "mount/files/inodes.h"
+#include "mount/fuse/fuse.h"
 #include "mount/fuse/processes.h"
 #include "mount/outputs/declared_outputs.h"
 #include "platform/linux/descriptor.h"

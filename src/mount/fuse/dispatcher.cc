@@ -347,7 +347,7 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
   if (is_from_returner(raw)) {
     Dispatcher& owner = dispatcher(raw);
     Request request(owner.tree.loop, owner.tree.processes, raw);
-    const uint64_t handle = new_handle(owner.tree, request.thread());
+    const uint64_t handle = new_handle(owner.tree.inodes, request.thread());
     const auto listing = std::make_shared<ReturnListing>(inode_at(raw, id));
     if (request.answer_with(fuse_open_out{.fh = handle})) owner.listings[handle] = listing;
     return;
