@@ -134,6 +134,23 @@ TEST(Leaders, OneThatWakesAfterItsSuccessorAnswersNoRead) {
   });
 }
 
+TEST(Leaders, OneThatKeepsStallingIsNotGivenItsGroupBackUntilItIsWell) {
+  Rig rig;
+  rig.run(5, [&](Rig::Client&) {
+    const ServerId slow = rig.leader(kGroup);
+    int stalls_as_leader = 0;
+    for (int round = 0; round < 12; ++round) {
+      stalls_as_leader += rig.leader(kGroup) == slow ? 1 : 0;
+      rig.machine(slow).pause();
+      rig.loop().sleep_for(2s);
+      rig.machine(slow).resume();
+      rig.loop().sleep_for(8s);
+    }
+    EXPECT_EQ(stalls_as_leader, 3);
+    EXPECT_TRUE(rig.await_settled());
+  });
+}
+
 TEST(Leaders, StayPutUnderHeavyLoss) {
   Rig rig;
   rig.run(3, [&](Rig::Client& client) {

@@ -69,7 +69,8 @@ void Governor::govern() {
                            unheard_by(successor) <= unheard_by(host_.self);
     const bool better = unwanted || preferred || better_linked;
     preferred_well_since = better ? std::min(preferred_well_since, now) : kNever;
-    const Duration probation = unwanted || preferred ? kProbation : kLinkProbation;
+    Duration probation = unwanted || preferred ? kProbation : kLinkProbation;
+    if (!unwanted && !better_linked) probation *= lost_leads_.wariness_of(successor);
     const Duration delay = wishes_to_stay_.use_count() > 1 ? probation + kLongestStay : probation;
     if (successor != 0 && disk_.stalled()) {
       hand_over(successor);

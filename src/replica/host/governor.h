@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replica/host/disk_health.h"
+#include "replica/host/lost_leads.h"
 #include "replica/host/proposals.h"
 
 namespace wick::replica {
@@ -25,6 +26,7 @@ class Governor {
   void run();
   // Call it when a tenure has begun or ended.
   void check() { term_changed_.notify_all(); }
+  void note_leader() { lost_leads_.note(raft_.leader(), host_.loop.now()); }
   // Gives the leadership to the best follower, if there is one. Blocks briefly.
   void abdicate();
   std::shared_ptr<void> keep_leading() { return wishes_to_stay_; }
@@ -44,6 +46,7 @@ class Governor {
   Proposals& proposals_;
   std::function<void()> advance_;
   std::vector<std::function<void()>> duties_;
+  LostLeads lost_leads_;
   Signal term_changed_;
   const std::shared_ptr<void> wishes_to_stay_ = std::make_shared<char>();  // Each other owner is one.
 };

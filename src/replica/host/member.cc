@@ -105,6 +105,7 @@ void Member::advance() {
   // Nobody waits for a follower to apply, so it does that while its disk syncs the next entries.
   if (raft_.role() == Raft::Role::leader) wake_applier();
   snapshots_.check();
+  governor_.note_leader();
   tenure_.changed().notify_all();
   may_have_messages_ = true;
   host_.pump.start_when_idle();
