@@ -25,6 +25,15 @@ if (mapped := mmap(None, ctypes.c_size_t(8), 3, 1, file, ctypes.c_size_t(0))) < 
     os.close(file)
     ctypes.memmove(mapped, b"_mapped_", 8)
 os.kill(os.getpid(), 9)' "$0" """
+# These are the calls of `mv -T`. That of coreutils 9.1 goes by a status that it has never read if the target
+# is removed between them, on any disk.
+RENAME = """exec /usr/bin/python3 -Sc '
+import ctypes, errno, os, sys
+old, new = map(os.fsencode, sys.argv[1:])
+if ctypes.CDLL(None, use_errno=True).renameat2(-100, old, -100, new, 1) != 0:
+    if (number := ctypes.get_errno()) != errno.EEXIST:
+        sys.exit(os.strerror(number))
+    os.rename(old, new)' "$0" "$1" """
 MAPPED_START = b"_mapped_"  # What that writer puts in place of the first bytes.
 Reading = tuple[bytes, int | None]  # The bytes, and the name's version if this door shows it.
 
@@ -197,7 +206,7 @@ class Job:
         self.run('unlink "$0"', path)
 
     def rename(self, old: str, new: str) -> None:
-        self.run('mv -T "$0" "$1"', old, new)
+        self.run(RENAME, old, new)
 
     def die_writing(self, path: str) -> None:
         with contextlib.suppress(Failed):

@@ -32,7 +32,10 @@ void GrowingLogs::watch() {
       for (const InodeRef& inode : drafts_.open_files()) {
         const std::shared_ptr<Writing> writing = inode->writing;
         if (!writing || !writing->is(DraftState::changed) || !drafts_.may_publish(*inode)) continue;
-        const bool grows = writing->is_log || (!writing->is_private() && writing->changes().only_grow());
+        // A job's file that has been opened again may be a mere copy of the version that waits for its
+        // commit.
+        const bool has_grown = writing->changes().only_grow() && !writing->changes().empty();
+        const bool grows = writing->is_log || (!writing->is_private() && has_grown);
         if (grows && !std::exchange(writing->save_due, true))
           saves.spawn([this, inode, writing] {
             std::ignore = publish_so_far(inode);
