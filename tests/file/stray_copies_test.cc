@@ -97,6 +97,8 @@ TEST_F(StrayCopies, OneOnARetiringServerGoesToAnother) {
 }
 
 TEST_F(StrayCopies, OneThatIsBeyondRepairHoldsNothingUp) {
+  // It may have had the chunks from the upload already, and then trusts its check of them for 5 s.
+  prepare_ = [&] { cluster_.loop().sleep_for(3s); };
   with_stray_copy([&] {
     cluster_.machine(stray_).flip_disk_bits("volumes", 200);
     // Until the holders have been expelled, one of them may yet bring a sound copy back.
