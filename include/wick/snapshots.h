@@ -2,6 +2,7 @@
 // sealed tree. Taking one costs the same at any size. Its files take space until it is removed.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,6 +30,11 @@ struct SnapshotList {
   std::optional<SnapshotSchedule> schedule;
 };
 
+struct RolledBack {
+  uint64_t names = 0;  // How many it has changed.
+  std::string undo;    // The snapshot that has the tree as it was before, unless nothing was changed.
+};
+
 class Snapshots {
  public:
   explicit Snapshots(const Client& client) : client_(client) {}
@@ -38,6 +44,10 @@ class Snapshots {
   Result<SnapshotList> list(const Target& tree);
   // It needs `d`.
   Result<void> remove(const Target& tree, std::string_view name);
+  // Makes the tree equal to the snapshot, by many changes, as `Names::remove_tree` does. It needs `r`, `w`
+  // and `d`. `report` hears of each name that is passed over.
+  Result<RolledBack> roll_back(const Target& tree, std::string_view name,
+                               const std::function<void(std::string_view line)>& report = {});
   // Has the servers take snapshots, and remove the oldest of those. With nothing, it ends that, and they
   // stay.
   Result<void> schedule(const Target& tree, const std::optional<SnapshotSchedule>& schedule);

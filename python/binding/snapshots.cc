@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "client/connect/node_names.h"
+#include "client/names/trees.h"
 
 namespace wick::python {
 namespace {
@@ -43,6 +44,29 @@ void remove(PyConnection& connection, const py::object& target, const py::object
   });
 }
 
+RolledBack roll_back(PyConnection& connection, const py::object& target, const py::object& name) {
+  return connection.call(
+      [text = text_from(target), snapshot = text_from(name)](Client& client) -> Result<RolledBack> {
+        return Snapshots(in_steps(client)).roll_back(WICK_TRY(Names(client).target(text)), snapshot);
+      });
+}
+
+RolledBack restore_at(PyConnection& connection, const py::object& target, double time, const py::object& to,
+                      bool is_dry_run) {
+  const auto new_name = to.is_none() ? std::nullopt : std::optional(text_from(to));
+  const int64_t then = duration_from(time).count();
+  std::vector<std::string> remarks;
+  RolledBack done = connection.call([&, text = text_from(target)](Client& client) -> Result<RolledBack> {
+    const Names names(client);
+    trees::RestoreAt options{.is_dry_run = is_dry_run,
+                             .remark = [&](std::string_view line) { remarks.emplace_back(line); }};
+    if (new_name) options.to = WICK_TRY(names.target(*new_name));
+    return trees::restore_at(in_steps(client), WICK_TRY(names.target(text)), then, options);
+  });
+  for (const std::string& line : remarks) py::module_::import("warnings").attr("warn")(str_from(line));
+  return done;
+}
+
 void schedule(PyConnection& connection, const py::object& target, std::optional<double> every,
               std::optional<uint32_t> keep) {
   if (every.has_value() != keep.has_value())
@@ -70,7 +94,15 @@ void bind_snapshots(py::module_& module, ConnectionClass& connection) {
       .def("__repr__", [](const Snapshot& self) {
         return py::str("Snapshot(name={!r}, taken_ns={})").format(str_from(self.name), self.taken);
       });
+  py::class_<RolledBack>(module, "RolledBack", "How a tree has been taken back to an earlier state.")
+      .def_readonly("names", &RolledBack::names)
+      .def_property_readonly("undo", [](const RolledBack& self) {
+        return self.undo.empty() ? std::nullopt : std::optional(self.undo);
+      });
   connection
+      .def("roll_back", roll_back, "target"_a, "name"_a, "Makes the tree equal to one of its snapshots.")
+      .def("restore_at", restore_at, "target"_a, "time"_a, "to"_a = py::none(), "dry_run"_a = false,
+           "Makes the tree as it was at a time like that of `time.time()`, by its history.")
       .def("create_snapshot", create, "target"_a, "name"_a,
            "Keeps the tree as it is at this instant, as TARGET/.snapshots/NAME.")
       .def("snapshots", list, "target"_a, "The tree's snapshots, oldest first.")

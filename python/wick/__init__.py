@@ -8,7 +8,7 @@ Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 """
 
 from ._wick import (Author, Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
-                    Processor, Result, Share, Snapshot, Task, Usage, __version__)
+                    Processor, Result, RolledBack, Share, Snapshot, Task, Usage, __version__)
 from .administering import expel_fleet, fleet_ticket, join, recover, rekey, renew_user
 from .connecting import connect
 from .disks import add_disks, retire_disk
@@ -30,6 +30,7 @@ __all__ = [
     "Process",
     "Processor",
     "Result",
+    "RolledBack",
     "Service",
     "Share",
     "Snapshot",

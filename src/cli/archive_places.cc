@@ -1,6 +1,7 @@
 #include "cli/archive_places.h"
 
 #include "client/names/scaffold.h"
+#include "protocol/frozen.h"
 
 namespace wick::cli {
 
@@ -21,23 +22,23 @@ Result<void> ArchivePlaces::survey_below(const Branch& branch, TreeWalk& walk, T
     return walk.descend(branch, page, is_home, progress,
                         [&](const Branch& child) { return survey_below(child, walk, progress); });
   }));
-  directories_.try_emplace(branch.directory().object, branch.path());
+  directories_.try_emplace(live_number(branch.directory().object), branch.path());
   return {};
 }
 
 std::optional<std::string> ArchivePlaces::of_directory(uint64_t object) const {
-  const auto found = directories_.find(object);
+  const auto found = directories_.find(live_number(object));
   if (found == directories_.end()) return std::nullopt;
   return found->second.path;
 }
 
 bool ArchivePlaces::has_written(uint64_t directory) const {
-  const auto found = directories_.find(directory);
+  const auto found = directories_.find(live_number(directory));
   return found != directories_.end() && found->second.is_written;
 }
 
 void ArchivePlaces::wrote_directory(uint64_t object, std::string path) {
-  directories_[object] = {std::move(path), true};
+  directories_[live_number(object)] = {std::move(path), true};
 }
 
 std::optional<std::string> ArchivePlaces::of_file(const Entry& file) const {
@@ -47,7 +48,7 @@ std::optional<std::string> ArchivePlaces::of_file(const Entry& file) const {
 }
 
 void ArchivePlaces::wrote_file(const Entry& file, uint64_t directory) {
-  files_.try_emplace(file.capability.object, reading_check(file), directory, file.name);
+  files_.try_emplace(file.capability.object, reading_check(file), live_number(directory), file.name);
 }
 
 }  // namespace wick::cli

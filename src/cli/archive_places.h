@@ -1,4 +1,5 @@
-// Where an archive has each directory and file, so that it needs to hold none twice.
+// Where an archive has each directory and file, so that it needs to hold none twice. A frozen directory
+// counts as its live one, to which links lead.
 #pragma once
 
 #include <optional>

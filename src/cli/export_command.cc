@@ -17,6 +17,7 @@
 #include "client/files/hash_tree.h"
 #include "client/names/branch.h"
 #include "client/names/scaffold.h"
+#include "client/names/still_tree.h"
 #include "client/names/tree_progress.h"
 #include "client/names/tree_stamps.h"
 #include "platform/linux/offloaded.h"
@@ -306,14 +307,16 @@ Result<void> export_command(Command& command) {
     if (path == "-") command.begin_data();
     TarWriter tar = WICK_TRY(TarWriter::open(output.get()));
     Exporter exporter(client, tar);
+    StillTree still(client);
     const auto write = [&]() -> Result<void> {
-      WICK_TRY(exporter.write_tree(top));
+      WICK_TRY(exporter.write_tree(still.hold(target, top)));
       return offloaded(client.session.loop(), [&]() -> Result<void> {
         WICK_TRY(sync_and_close(std::move(output), path == "-" ? "the output" : path));
         return path == "-" ? Result<void>() : sync_names_in(Path(path).parent_path());
       });
     };
     Result<void> written = write();
+    still.let_go();
     // A part of an archive would only be in the way of the next try.
     if (!written && path != "-" && ::unlink(path.c_str()) == 0) return written;
     return exporter.conclude(std::move(written));

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "cli/entry_output.h"
+#include "cli/rolled_back.h"
+#include "cli/time_text.h"
 #include "cli/with_target.h"
 #include "client/connect/node_names.h"
 #include "client/jobs/present_folder.h"
@@ -50,6 +52,28 @@ Result<std::vector<PastEntry>> history_with_nodes(Names& names, const Target& ta
   return versions;
 }
 
+Result<void> restore_at(Command& command, const std::string& text, const std::string& time_text,
+                        const std::optional<std::string>& to, bool is_dry_run) {
+  const auto time =
+      read_time(time_text, Duration(std::chrono::system_clock::now().time_since_epoch()).count());
+  if (!time) command.wrong_usage(time.error().message);
+  return with_target(command, text, [&](Client& client, Names& names, const Target& tree) -> Result<void> {
+    Json changes = Json::array();
+    std::string lines;
+    trees::RestoreAt options{.is_dry_run = is_dry_run, .report = print_error, .remark = print_error};
+    if (to) options.to = WICK_TRY(names.target(*to));
+    options.tell = [&](std::string_view verb, std::string_view path) {
+      if (is_dry_run && command.json()) changes.push_back({{"action", verb}, {"path", path}});
+      if (is_dry_run && !command.json()) lines += fmt::format("{} {}\n", verb, printable(path));
+    };
+    const Result<RolledBack> done = trees::restore_at(client, tree, *time, options);
+    WICK_TRY(write_out(lines));
+    if (is_dry_run) return !done ? fail(done.error()) : command.json() ? print_json(changes) : Result<void>();
+    return command.json() ? print_json(rolled_back_json(WICK_TRY(done)))
+                          : print_line(rolled_back_line(WICK_TRY(done)));
+  });
+}
+
 }  // namespace
 
 Result<void> history_command(Command& command) {
@@ -83,12 +107,19 @@ Result<void> restore_command(Command& command) {
   bool recursive = false;
   std::optional<Duration> within;
   trees::AlsoRestore also;
+  std::optional<std::string> at;
+  std::optional<std::string> to;
+  bool is_dry_run = false;
   command.flag("-r,--recursive", recursive, "bring back every name that was removed at or below TARGET");
   command.option("--within", within, "with -r: only those removed this recently");
   command.flag("--tidied", also.tidied,
                "with -r: also names that were removed by the programs that made them");
   command.flag("--overwritten", also.overwritten,
                "with --within: also give each file the first version that it lost in that time");
+  command.option("--at", at,
+                 "with -r: make the tree as it was then, such as 2h ago as 2h, or 'yesterday 18:00'");
+  command.option("--to", to, "with --at: make it under this new name instead");
+  command.flag("--dry-run", is_dry_run, "with --at: only list what would change");
   command.argument("TARGET", text, "the name to bring back");
   command.argument("VERSION", version_text, "one that `wick history` lists; the latest by default");
   command.parse();
@@ -96,7 +127,10 @@ Result<void> restore_command(Command& command) {
     command.wrong_usage("give either a VERSION, or -r with its options");
   if (also.overwritten && !within)
     command.wrong_usage("--overwritten needs --within, to say how far to go back");
+  if (at ? !recursive || within || also.tidied : to || is_dry_run)
+    command.wrong_usage("--at goes with -r, and only --to and --dry-run go with it");
   if (recursive) command.time_each_step();
+  if (at) return restore_at(command, text, *at, to, is_dry_run);
   std::optional<uint64_t> version;
   if (version_text) {
     const auto read = read_value(version_text->substr(version_text->starts_with('v') ? 1 : 0), version);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/entry_output.h"
+#include "cli/rolled_back.h"
 #include "cli/with_target.h"
 #include "client/connect/node_names.h"
 #include "wick/snapshots.h"
@@ -71,6 +72,18 @@ Result<void> snapshot_remove_command(Command& command) {
   command.parse();
   return with_target(command, text, [&](Client& client, Names&, const Target& tree) {
     return Snapshots(client).remove(tree, name);
+  });
+}
+
+Result<void> snapshot_rollback_command(Command& command) {
+  std::string text;
+  std::string name;
+  command.argument("PATH", text, "the top of the tree, of which a snapshot is taken first");
+  command.argument("NAME", name, "the snapshot to go back to");
+  command.parse();
+  return with_target(command, text, [&](Client& client, Names&, const Target& tree) -> Result<void> {
+    const RolledBack done = WICK_TRY(Snapshots(client).roll_back(tree, name, print_error));
+    return command.json() ? print_json(rolled_back_json(done)) : print_line(rolled_back_line(done));
   });
 }
 

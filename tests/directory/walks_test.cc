@@ -37,24 +37,27 @@ TEST(Walks, RestoringPassesOverWhatIsRevokedOrDestroyed) {
   });
 }
 
-TEST(Walks, ASealHasAFileThatIsMovedMeanwhileOnceOrFails) {
+// What lies behind a link is read live.
+TEST(Walks, ASealHasAFileThatIsMovedBehindALinkOnceOrFails) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     std::array<std::string, 2> places = {"/show/f", "/show/1/2/3/4/f"};
     names.make("/show/1/2/3/4");
     must(names.write(names.at(places[0]), "hero"));
+    names.make("/links");
+    must(names.link(names.at("/links/show"), names.get("/show").capability));
     int refused = 0;
     for (int turn = 0; turn < 60; ++turn) {
       const std::string copy = "/copy" + std::to_string(turn);
       Threads mover(cluster.loop());
       mover.spawn([&] {
-        cluster.loop().sleep_for(turn * turn * 50us);
+        cluster.loop().sleep_for(turn * turn * 100us);
         must(names.rename(names.at(places[turn % 2]), names.at(places[1 - turn % 2])));
       });
-      const Result<Entry> sealed = names.seal(names.at("/show"), names.at(copy));
+      const Result<Entry> sealed = names.seal(names.at("/links"), names.at(copy));
       mover.join();
       if (sealed) {
-        EXPECT_NE(names.lookup(names.at(copy + "/f")).has_value(),
-                  names.lookup(names.at(copy + "/1/2/3/4/f")).has_value());
+        EXPECT_NE(names.lookup(names.at(copy + "/show/f")).has_value(),
+                  names.lookup(names.at(copy + "/show/1/2/3/4/f")).has_value());
       } else {
         EXPECT_CODE(sealed, Code::version_conflict);
         EXPECT_CODE(names.lookup(names.at(copy)), Code::not_found);

@@ -23,17 +23,28 @@ class ChangingTrees(ClusterTest):
         (self.local / "m/large").write_bytes(os.urandom(4_000_000))
         (self.local / "z/hero").write_text("hero")
 
-    def test_an_export_that_misses_a_moved_file_fails(self):
-        self.cluster.run("put", "-r", self.local, self.top)
-        with self.cluster.start("export", self.top, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as export:
+    def export_during_a_move(self, path):
+        with self.cluster.start("export", path, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as export:
             # It cannot get beyond the large file until more is read.
             start = os.read(export.stdout.fileno(), 1)
             self.cluster.run("mv", f"{self.top}/z/hero", f"{self.top}/a/hero")
             rest, said = export.communicate()
-        self.assertEqual(export.returncode, 1)
-        self.assertIn(b"./a changed", said)
-        self.assertIn("./m/large", tarfile.open(fileobj=io.BytesIO(start + rest)).getnames())
-        self.cluster.run("export", self.top)
+        return export.returncode, said, tarfile.open(fileobj=io.BytesIO(start + rest)).getnames()
+
+    def test_an_export_has_the_tree_as_it_was_at_its_start(self):
+        self.cluster.run("put", "-r", self.local, self.top)
+        self.assertEqual(self.export_during_a_move(self.top),
+                         (0, b"", [".", "./a", "./m", "./m/deep", "./m/large", "./z", "./z/hero"]))
+
+    def test_an_export_that_misses_a_moved_file_behind_a_link_fails(self):
+        self.cluster.run("put", "-r", self.local, self.top)
+        self.cluster.run("mkdir", f"{self.top}.links")
+        self.cluster.run("ln", self.top, f"{self.top}.links/link")
+        status, said, names = self.export_during_a_move(f"{self.top}.links")
+        self.assertEqual(status, 1)
+        self.assertIn(b"./link/a changed", said)
+        self.assertIn("./link/m/large", names)
+        self.cluster.run("export", f"{self.top}.links")
 
     def test_so_does_a_get(self):
         self.cluster.run("put", "-r", self.local, self.top)

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import time
 
 from cluster import eventually
 from mounts import MountTest, shell
@@ -57,6 +58,50 @@ class Snapshots(MountTest):
         shell("echo newer > scene", cwd=self.a)
         self.w.create_snapshot(self.name, "monday")
         self.assertEqual((monday / "scene").read_text(), "newer\n")
+
+    def listing(self, folder):
+        return shell(r"find . -printf '%p %y %m %l\n' -type f -printf '%p %n %T@\n' -exec grep -H . {} + "
+                     "| sort", cwd=folder)
+
+    def spoil(self):
+        shell("mv shot old; echo two > old/frames/1; echo new > scene; chmod 600 scene; "
+              "rm latest; mkdir latest", cwd=self.a)
+
+    def test_a_rollback_and_its_undoing(self):
+        shell("ln shot/frames/1 twin", cwd=self.a)
+        before = self.listing(self.b)
+        self.w.create_snapshot(self.name, "monday")
+        shell("rm twin", cwd=self.a)
+        self.spoil()
+        after = self.listing(self.b)
+        done = self.cluster.json("snapshot", "rollback", self.name, "monday")
+        self.assertEqual(self.listing(self.b), before)
+        self.assertEqual(self.cluster.json("snapshot", "rollback", self.name, "monday"),
+                         {"restored": 0, "undo": None})
+        self.assertGreater(self.w.roll_back(self.name, done["undo"]).names, 0)
+        self.assertEqual(self.listing(self.b), after)
+
+        archive = self.cluster.run("export", f"{self.name}/.snapshots/monday").stdout
+        self.cluster.run("import", "-", f"{self.name}/imported", input=archive)
+        self.assertEqual(self.listing(self.b / "imported"), before)
+        self.assertFalse(self.w.lookup(f"{self.name}/imported").sealed)
+
+    def test_a_tree_as_it_was_at_a_time(self):
+        before = self.listing(self.b)
+        then = time.time()
+        self.spoil()
+        restore = ["restore", "-r", "--at", f"@{then}", self.name]
+        after = self.listing(self.b)
+        self.assertEqual(sorted(self.cluster.text(*restore, "--dry-run").splitlines()),
+                         ["restore ./latest", "restore ./scene", "restore ./shot", "restore ./shot/frames/1"])
+        self.assertIsNone(self.w.restore_at(self.name, then, to=f"{self.name}-then").undo)
+        self.assertEqual(self.listing(self.b.parent / f"{self.b.name}-then"), before)
+        self.assertEqual(self.listing(self.b), after)
+        self.assertEqual(self.cluster.json(*restore)["restored"], 4)
+        self.assertEqual(self.listing(self.b), before)
+        for too_early in ("3 days ago", "72h"):
+            self.assertIn("not go back", self.cluster.error("restore", "-r", "--at", too_early, self.name))
+        self.cluster.run("restore", "-r", "--at", "$(touch x)", self.name, status=2)
 
     def test_a_schedule(self):
         self.assertIsNone(self.cluster.json("snapshot", "schedule", self.name))

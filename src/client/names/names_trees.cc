@@ -6,6 +6,7 @@
 
 #include "client/names/name_calls.h"
 #include "client/names/scaffold.h"
+#include "client/names/still_tree.h"
 #include "client/names/tree_stamps.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
@@ -216,17 +217,21 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
     return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
   Scaffold scaffold(client, parent, copy.names.back());
   StopWatcher watcher(client.session.loop(), wait_for_stop);
+  StillTree still(client);
   const auto build = [&]() -> Result<Entry> {
+    const Capability held = still.hold(tree, source).capability;
     WICK_TRY(scaffold.clear_ground());
     const Entry top = WICK_TRY(scaffold.make(source.mode));
     const auto fill = [&] {
-      return Sealer(client, top.capability).fill_and_seal(Branch(source.capability, "."), parent, top);
+      return Sealer(client, top.capability).fill_and_seal(Branch(held, "."), parent, top);
     };
     WICK_TRY(wait_for_stop ? watcher.unless_stopped(fill) : fill());
     return scaffold.finish();
   };
   Result<Entry> named = build();
-  return named ? named : fail(scaffold.abandon(std::move(named).error()));
+  if (!named) named = fail(scaffold.abandon(std::move(named).error()));
+  still.let_go();
+  return named;
 }
 
 Result<Entry> Names::seal(const Target& tree, const Target& copy) { return trees::seal(client_, tree, copy); }

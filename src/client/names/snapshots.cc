@@ -3,28 +3,14 @@
 #include "client/names/fence_check.h"
 #include "client/names/name_calls.h"
 #include "client/names/past_versions.h"
+#include "client/names/remaking.h"
 #include "client/names/shelves.h"
-#include "protocol/snapshot.wick.h"
+#include "client/names/snapshot_calls.h"
 
 namespace wick {
 namespace {
 
 using proto::DirectorySnapshotsStub;
-
-bool is_from_earlier_release(const Error& error) {
-  return error.code == Code::invalid && error.message.ends_with("has no such operation");
-}
-
-template <typename Reply, typename Request>
-Result<Reply> ask(const Client& client, const Capability& directory,
-                  Result<Reply> (DirectorySnapshotsStub::*operation)(const Capability&, const Request&,
-                                                                     const Via&) const,
-                  const Request& request) {
-  auto reply =
-      (DirectorySnapshotsStub(client.session.kernel()).*operation)(directory, request, {client.deadline()});
-  if (reply || !is_from_earlier_release(reply.error())) return reply;
-  return fail(Code::unavailable, "snapshots need release 0.5.0 on every server: finish the upgrade");
-}
 
 Result<Entry> top_of(const Client& client, const Target& tree) {
   Entry top = WICK_TRY(Names(client).lookup(tree));
@@ -55,6 +41,14 @@ Result<std::optional<Entry>> open_shelf(const Client& client, const Capability& 
   return WICK_TRY(name_calls::entry_from(WICK_TRY(std::move(shelf))));
 }
 
+Result<Capability> unsealed_top(const Client& client, const Capability& directory, std::string_view name) {
+  proto::SnapshotRequest request;
+  request.set_name(std::string(name));
+  return Capability::from_wire(
+      WICK_TRY(ask_about_snapshots(client, directory, &DirectorySnapshotsStub::unseal, request))
+          .capability());
+}
+
 Result<Snapshot> Snapshots::create(const Target& tree, std::string_view name) {
   WICK_TRY(check_name(name));
   const Entry top = WICK_TRY(top_to_change(client_, tree));
@@ -62,12 +56,14 @@ Result<Snapshot> Snapshots::create(const Target& tree, std::string_view name) {
   *request.mutable_origin() = name_calls::origin_of(client_);
   request.set_name(std::string(name));
   request.set_mode(top.mode);
-  return snapshot_from(WICK_TRY(ask(client_, top.capability, &DirectorySnapshotsStub::create, request)));
+  return snapshot_from(
+      WICK_TRY(ask_about_snapshots(client_, top.capability, &DirectorySnapshotsStub::create, request)));
 }
 
 Result<SnapshotList> Snapshots::list(const Target& tree) {
   const Capability top = WICK_TRY(top_of(client_, tree)).capability;
-  proto::SnapshotList reply = WICK_TRY(ask(client_, top, &DirectorySnapshotsStub::list, proto::Nothing()));
+  proto::SnapshotList reply =
+      WICK_TRY(ask_about_snapshots(client_, top, &DirectorySnapshotsStub::list, proto::Nothing()));
   SnapshotList list;
   for (proto::SnapshotInfo& each : *reply.mutable_snapshots())
     list.snapshots.push_back(WICK_TRY(snapshot_from(std::move(each))));
@@ -81,8 +77,26 @@ Result<void> Snapshots::remove(const Target& tree, std::string_view name) {
   WICK_TRY(check_fences(client_, top));
   proto::SnapshotRequest request;
   request.set_name(std::string(name));
-  WICK_TRY(ask(client_, top, &DirectorySnapshotsStub::remove, request));
+  WICK_TRY(ask_about_snapshots(client_, top, &DirectorySnapshotsStub::remove, request));
   return {};
+}
+
+Result<RolledBack> Snapshots::roll_back(const Target& tree, std::string_view name,
+                                        const std::function<void(std::string_view)>& report) {
+  const Capability top = WICK_TRY(top_to_change(client_, tree)).capability;
+  const Capability past_top = WICK_TRY(unsealed_top(client_, top, name));
+  const PastTree past = [&](const Capability& directory) -> Result<PastDirectory> {
+    Names names(client_);
+    PastDirectory listed{.modified = WICK_TRY(names.directory_time(directory))};
+    WICK_TRY(names.list({directory}, [&](const Entry& entry) -> Result<void> {
+      listed.entries.push_back(entry);
+      return {};
+    }));
+    return listed;
+  };
+  TreeProgress progress(report);
+  return with_way_back(client_, {top}, progress,
+                       [&] { return remake_tree(client_, past, past_top, top, progress); });
 }
 
 Result<void> Snapshots::schedule(const Target& tree, const std::optional<SnapshotSchedule>& schedule) {
@@ -94,7 +108,7 @@ Result<void> Snapshots::schedule(const Target& tree, const std::optional<Snapsho
   request.set_every(schedule ? schedule->every.count() : 0);
   request.set_keep(schedule ? schedule->keep : 0);
   request.set_mode(top.mode);
-  WICK_TRY(ask(client_, top.capability, &DirectorySnapshotsStub::schedule, request));
+  WICK_TRY(ask_about_snapshots(client_, top.capability, &DirectorySnapshotsStub::schedule, request));
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "client/names/tree_stamps.h"
 
 #include "client/names/name_calls.h"
+#include "protocol/frozen.h"
 #include "wick/names.h"
 #include "wick/threads.h"
 
@@ -8,7 +9,7 @@ namespace wick {
 
 Result<int64_t> TreeStamps::stamp(const Capability& directory, std::string path) {
   const proto::DirectoryInfo info = WICK_TRY(name_calls::describe(client_, directory));
-  if (!info.sealed())
+  if (!info.sealed() && (!is_frozen(directory.object) || is_shelf(directory.object)))
     stamps_.push_back({directory, std::move(path), info.version(), info.entries(), info.modified()});
   return info.modified();
 }

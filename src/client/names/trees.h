@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/names/tree_progress.h"
-#include "wick/names.h"
+#include "wick/snapshots.h"
 
 namespace wick::trees {
 
@@ -22,6 +22,17 @@ struct Restored {
 Result<Restored> restore(const Client& client, const Target& target, std::optional<Duration> within,
                          TreeProgress::Report report = {}, const TreeProgress::Report& remark = {},
                          AlsoRestore also = {});
+struct RestoreAt {
+  std::optional<Target> to = std::nullopt;  // A new name, in place of the tree's own.
+  bool is_dry_run = false;
+  TreeProgress::Report report = {};
+  TreeProgress::Report remark = {};  // Hears of the moves that are in doubt.
+  // Hears of each change: "restore" or "remove", and the path.
+  std::function<void(std::string_view verb, std::string_view path)> tell = {};
+};
+// Makes the tree as its history says that it was at this wall time of the servers.
+Result<RolledBack> restore_at(const Client& client, const Target& tree, int64_t time,
+                              const RestoreAt& options);
 Result<void> forget(const Client& client, const Target& target, TreeProgress::Report report = {});
 // If `wait_for_stop` returns first, it removes the unfinished copy and fails.
 Result<Entry> seal(const Client& client, const Target& tree, const Target& copy,

@@ -87,7 +87,8 @@ Result<void> DirectoryService::verify(Call& call) {
   // These two begin by verifying the capability, in the same read that they need anyway.
   if (call.operation == kLookupCall || call.operation == kRevokeEntryCall) return {};
   call.generation = WICK_TRY(names_.read([&](View& view) -> Result<uint64_t> {
-    return WICK_TRY(open_directory(view, names_, call.capability)).generation();
+    const bool may_be_unsealed = call.operation == kListCall || call.operation == kDescribeCall;
+    return WICK_TRY(open_directory(view, names_, call.capability, may_be_unsealed)).generation();
   }));
   return {};
 }

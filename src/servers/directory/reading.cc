@@ -38,8 +38,8 @@ std::optional<stored::Directory> find_directory(View& view, uint64_t object) {
 }
 
 Result<stored::Directory> load_directory(View& view, uint64_t object, std::optional<uint64_t> generation) {
-  auto directory =
-      is_frozen(object) ? std::optional(WICK_TRY(load_frozen(view, object))) : find_directory(view, object);
+  auto directory = is_frozen(object) ? std::optional(WICK_TRY(load_frozen(view, object, generation)))
+                                     : find_directory(view, object);
   if (directory && is_held(*directory, {})) return held_up();
   if (!directory || directory->removed()) {
     view.observe({object});
@@ -52,7 +52,8 @@ Result<stored::Directory> load_directory(View& view, uint64_t object, std::optio
   return std::move(*directory);
 }
 
-Result<stored::Directory> open_directory(View& view, const NameGroup& names, const Capability& capability) {
+Result<stored::Directory> open_directory(View& view, const NameGroup& names, const Capability& capability,
+                                         bool may_be_unsealed) {
   const ClusterKeys& keys = names.keys();
   const uint64_t object = capability.object;
   if (capability.port != keys.group_key(names.id()).port || group_of(object) != names.id()) {
@@ -66,12 +67,24 @@ Result<stored::Directory> open_directory(View& view, const NameGroup& names, con
     return fail(Code::not_directory, "the capability is not for a directory");
   }
   auto directory = WICK_TRY(load_directory(view, object));
+  if (may_be_unsealed && directory.has_as_of() && !keys.mint().verify(capability, directory.generation()))
+    directory = WICK_TRY(load_frozen(view, object, FrozenForm::unsealed));
   if (const auto verdict = keys.mint().verify(capability, directory.generation()); !verdict) {
     // A refusal reveals a revocation, so it too must wait for the caches.
     view.observe({object});
     return fail(verdict.error());
   }
   return directory;
+}
+
+Result<stored::Directory> open_even_if_removed(View& view, const NameGroup& names,
+                                               const Capability& capability) {
+  const bool is_here = capability.port == names.group().port() && group_of(capability.object) == names.id() &&
+                       wick::kind_of(capability.object) == ObjectKind::directory;
+  const auto directory = is_here ? find_directory(view, capability.object) : std::nullopt;
+  if (!directory || !directory->removed()) return open_directory(view, names, capability);
+  WICK_TRY(names.keys().mint().verify(capability, directory->generation()));
+  return *directory;
 }
 
 bool is_held(const stored::Directory& directory, std::string_view name) {
@@ -139,10 +152,12 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_sealed((directory.sealed() && !is_link) || entry.sealed());
   out.set_serial(entry.serial());
   out.set_changed(entry.changed());
-  out.set_links(entry.links());
+  // Link sets are not frozen, so in a snapshot each name counts as a file of its own, as in a sealed copy.
+  const bool is_counted = !directory.has_as_of() || !directory.sealed();
+  out.set_links(is_counted ? entry.links() : 0);
   out.set_end_unseen(entry.end_unseen());
   out.set_interim(entry.interim());
-  out.set_link_set(entry.link().set());
+  out.set_link_set(is_counted ? entry.link().set() : 0);
   out.set_is_output(entry.is_output());
   out.set_outdated(entry.outdated());
 }

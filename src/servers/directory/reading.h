@@ -33,7 +33,11 @@ std::optional<stored::Directory> find_directory(View& view, uint64_t object);
 Result<stored::Directory> load_directory(View& view, uint64_t object,
                                          std::optional<uint64_t> generation = std::nullopt);
 // The same for a capability that has not been verified. It does not check rights.
-Result<stored::Directory> open_directory(View& view, const NameGroup& names, const Capability& capability);
+Result<stored::Directory> open_directory(View& view, const NameGroup& names, const Capability& capability,
+                                         bool may_be_unsealed = false);
+// The same, but it takes one that has been removed.
+Result<stored::Directory> open_even_if_removed(View& view, const NameGroup& names,
+                                               const Capability& capability);
 
 // The empty name stands for the whole directory.
 bool is_held(const stored::Directory& directory, std::string_view name);

@@ -8,21 +8,11 @@ namespace {
 
 constexpr int kKeysInAPage = 512;
 
-// Unlike `open_directory`, it takes one that has been removed.
-Result<stored::Directory> open_record(View& view, const NameGroup& names, const Capability& capability) {
-  const bool is_here = capability.port == names.group().port() && group_of(capability.object) == names.id() &&
-                       wick::kind_of(capability.object) == ObjectKind::directory;
-  const auto directory = is_here ? find_directory(view, capability.object) : std::nullopt;
-  if (!directory || !directory->removed()) return open_directory(view, names, capability);
-  WICK_TRY(names.keys().mint().verify(capability, directory->generation()));
-  return *directory;
-}
-
 }  // namespace
 
 Result<void> SpaceService::verify(Call& call) {
   call.generation = WICK_TRY(names_.read([&](View& view) {
-                      return open_record(view, names_, call.capability);
+                      return open_even_if_removed(view, names_, call.capability);
                     })).generation();
   return {};
 }
@@ -31,7 +21,7 @@ Result<proto::KeptPage> SpaceService::list_kept(Call& call, const proto::KeptReq
   const std::string prefix =
       request.entries() ? key::entry(call.object(), {}) : key::history_of(call.object(), request.name());
   return names_.read([&](View& view) -> Result<proto::KeptPage> {
-    const stored::Directory directory = WICK_TRY(open_record(view, names_, call.capability));
+    const stored::Directory directory = WICK_TRY(open_even_if_removed(view, names_, call.capability));
     proto::KeptPage page;
     if (request.if_removed() && !directory.removed() && !directory.sealed()) return page;
     // The latest changes may still be with the holder of a claim.

@@ -29,7 +29,7 @@ uint64_t Steps::take_sequences(uint64_t count) {
   auto counters = get_record<stored::DirectoryCounters>(transaction_, key::kCounters)
                       .value_or(stored::DirectoryCounters());
   const uint64_t first = std::max(counters.last_sequence(), sequence_of(kRootDirectory)) + 1;
-  counters.set_format(format_);
+  note_format(counters, format_, transaction_.wall_time());
   counters.set_last_sequence(first + count - 1);
   transaction_.put(key::kCounters, counters.SerializeAsString());
   return first + skipped_numbers(transaction_);

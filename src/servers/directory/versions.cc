@@ -5,6 +5,7 @@
 
 #include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
+#include "servers/directory/entries.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/name_group.h"
 
@@ -33,6 +34,23 @@ void skip_lost_versions(Transaction& transaction) {
   transaction.put(key::kCounters, counters->SerializeAsString());
 }
 
+void note_format(stored::DirectoryCounters& counters, uint32_t format, int64_t now) {
+  // No tick is behind the clock, though a recovery takes them ahead of it.
+  if (has_authors(format) && !has_authors(counters.format()) && counters.last_version() != 0) {
+    const int64_t ticks =
+        std::min<int64_t>(counters.last_version() >> kGroupBits, (Duration(now) - kEpoch) / kTick);
+    counters.set_events_since((kEpoch + (ticks + 1) * kTick).count());
+  }
+  counters.set_format(format);
+}
+
+int64_t events_since(View& view, int64_t now) {
+  auto counters =
+      get_record<stored::DirectoryCounters>(view, key::kCounters).value_or(stored::DirectoryCounters());
+  note_format(counters, kFormat, now);
+  return counters.events_since();
+}
+
 uint64_t Versions::after(uint64_t floor) {
   if (format_ < kFirstFormatWithTicks) return floor + 1;
   // The names of a batch share a version, or large batches would run ahead of the clock.
@@ -42,7 +60,7 @@ uint64_t Versions::after(uint64_t floor) {
   const uint64_t by_clock = std::max((Duration(transaction_.wall_time()) - kEpoch) / kTick, kFirstTick);
   const uint64_t by_count = (std::max(counters.last_version(), floor) >> kGroupBits) + 1;
   given_ = std::max(by_clock, by_count) << kGroupBits | group_;
-  counters.set_format(format_);
+  note_format(counters, format_, transaction_.wall_time());
   counters.set_last_version(given_);
   transaction_.put(key::kCounters, counters.SerializeAsString());
   return given_;

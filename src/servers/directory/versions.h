@@ -9,6 +9,7 @@
 #include <set>
 
 #include "replica/group.h"
+#include "servers/directory/records.pb.h"
 
 namespace wick::directory {
 
@@ -17,6 +18,11 @@ inline constexpr uint32_t kFirstFormatWithTicks = 3;
 // A group that has gone back in time must not repeat the versions that it has lost, which may have been ahead
 // of the clock. So its ticks move on by what it has skipped since the last call.
 void skip_lost_versions(Transaction& transaction);
+
+// For a command that stores the counters.
+void note_format(stored::DirectoryCounters& counters, uint32_t format, int64_t now);
+// A wall time since which every move and new attribute in the group has left an event.
+int64_t events_since(View& view, int64_t now);
 
 // Gives out the versions of one command.
 class Versions {

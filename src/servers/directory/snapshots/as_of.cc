@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kKeysInAStretch = 256;
 constexpr size_t kStretchesInATurn = 20;
+constexpr uint64_t kSaltOfUnsealed = uint64_t{1} << 63;
 
 using Stretch = std::map<std::string, std::optional<stored::Entry>>;
 
@@ -28,9 +29,6 @@ std::optional<stored::Entry> freeze(std::optional<stored::Entry> entry, const st
     entry->set_object(frozen_number(entry->object(), slot_of_cut(cut.id())));
     entry->set_generation(entry->generation() + cut.salt());
   }
-  // Link sets are not frozen, so each name counts as a file of its own, as in a sealed copy.
-  entry->clear_links();
-  entry->clear_link();
   entry->clear_outdated();
   return entry;
 }
@@ -111,7 +109,7 @@ std::optional<stored::Cut> find_cut(View& view, const stored::CutPoint& point) {
   return cut && cut->point().id() == point.id() && cut->point().salt() == point.salt() ? cut : std::nullopt;
 }
 
-Result<stored::Directory> load_frozen(View& view, uint64_t object) {
+Result<stored::Directory> load_frozen(View& view, uint64_t object, FrozenForm form) {
   const uint64_t live = live_number(object);
   if (is_shelf(object)) return load_shelf(view, live);
   const std::optional<stored::Cut> cut = cut_in_slot(view, slot_of(object));
@@ -128,13 +126,20 @@ Result<stored::Directory> load_frozen(View& view, uint64_t object) {
   if (!then || then->after_cut() >= id || then->removed())
     return fail(Code::not_found, "the directory did not exist when the snapshot was taken");
   stored::Directory frozen;
-  frozen.set_generation(then->generation() + cut->point().salt());
+  *frozen.mutable_as_of() = cut->point();
+  if (form == FrozenForm::unsealed) frozen.mutable_as_of()->set_salt(cut->point().salt() + kSaltOfUnsealed);
+  frozen.set_generation(then->generation() + frozen.as_of().salt());
   frozen.set_version(then->version());
   frozen.set_entries(then->entries());
   frozen.set_modified(then->modified());
-  frozen.set_sealed(true);
-  *frozen.mutable_as_of() = cut->point();
+  frozen.set_sealed(form == FrozenForm::sealed || then->sealed());
   return frozen;
+}
+
+Result<stored::Directory> load_frozen(View& view, uint64_t object, std::optional<uint64_t> generation) {
+  stored::Directory sealed = WICK_TRY(load_frozen(view, object));
+  if (!sealed.has_as_of() || generation != sealed.generation() + kSaltOfUnsealed) return sealed;
+  return load_frozen(view, object, FrozenForm::unsealed);
 }
 
 std::optional<stored::Entry> frozen_entry(View& view, uint64_t object, const stored::Directory& directory,

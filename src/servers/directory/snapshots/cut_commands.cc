@@ -120,10 +120,9 @@ class CutMachine {
   }
 
   Result<void> remove(uint64_t root, const std::string& name) {
-    const auto entry = get_record<stored::Entry>(transaction_, key::shelved(root, name));
-    if (!entry) return fail(Code::not_found, "there is no snapshot " + quoted_name(name));
+    const stored::Entry entry = WICK_TRY(find_snapshot(transaction_, root, name));
     stored::Cuts one;
-    *one.add_cuts() = cut_in_slot(transaction_, slot_of(entry->object())).value();
+    *one.add_cuts() = cut_in_slot(transaction_, slot_of(entry.object())).value();
     drop(one, false);
     return {};
   }
@@ -232,6 +231,11 @@ bool has_unfinished_decision(View& view) {
 bool is_past_its_time(const Cut& cut, GroupId group, Duration log_time) {
   const bool lasts = group_of(cut.root()) == group ? !cut.name().empty() : cut.whole();
   return !lasts && Duration(cut.expires()) <= log_time;
+}
+
+Result<stored::Entry> find_snapshot(View& view, uint64_t directory, std::string_view name) {
+  if (auto entry = get_record<stored::Entry>(view, key::shelved(directory, name))) return *std::move(entry);
+  return fail(Code::not_found, "there is no snapshot " + quoted_name(name));
 }
 
 Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name) {

@@ -18,6 +18,7 @@ Result<std::string> commit_cut_command(NameGroup& names, stored::CutCommand comm
 // Whether the group has decided a transaction whose parts may not all have been performed.
 bool has_unfinished_decision(View& view);
 bool is_past_its_time(const stored::Cut& cut, GroupId group, Duration log_time);
+Result<stored::Entry> find_snapshot(View& view, uint64_t directory, std::string_view name);
 // Whether the directory can get a snapshot of this name.
 Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name);
 proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,

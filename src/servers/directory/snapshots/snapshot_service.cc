@@ -14,6 +14,7 @@
 #include "servers/directory/snapshots/as_of.h"
 #include "servers/directory/snapshots/cut_commands.h"
 #include "servers/directory/snapshots/cutter.h"
+#include "servers/directory/snapshots/endings.h"
 
 namespace wick::directory {
 namespace {
@@ -41,6 +42,15 @@ stored::Cuts only(const stored::Cut& cut) {
   return one;
 }
 
+Result<proto::Granted> unsealed_top(View& view, const NameGroup& names, const Call& call, uint64_t top) {
+  WICK_TRY(load_directory(view, call.object(), call.generation));
+  const uint64_t generation = WICK_TRY(load_frozen(view, top, FrozenForm::unsealed)).generation();
+  proto::Granted granted;
+  granted.set_capability(
+      names.keys().make(top, generation, call.capability.rights, call.capability.grant).wire());
+  return granted;
+}
+
 // Periods count from 1970, so trees with the same one share their rounds. A clock that has been set back
 // gives one snapshot too many, and not none.
 bool is_due(const stored::SnapshotSchedule& schedule, int64_t now) {
@@ -52,14 +62,17 @@ bool is_due(const stored::SnapshotSchedule& schedule, int64_t now) {
 Result<void> SnapshotService::verify(Call& call) {
   WICK_TRY(check_request_size(call.message.body, kRequestLimits));
   call.generation = WICK_TRY(names_.read([&](View& view) {
-                      return open_directory(view, names_, call.capability);
+                      if (call.operation == kListEndingsCall)
+                        return open_even_if_removed(view, names_, call.capability);
+                      return open_directory(view, names_, call.capability,
+                                            call.operation == kRenewCall || call.operation == kGiveBackCall);
                     })).generation();
   return {};
 }
 
 Result<void> SnapshotService::require_gate() const {
   if (is_open(Gate::snapshots, names_.group().version())) return {};
-  return fail(Code::unavailable, "snapshots need release 0.5.0 on every server: finish the upgrade");
+  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
 }
 
 Result<std::string> SnapshotService::take_named(CutCommand naming, const Call* answers) {
@@ -88,9 +101,8 @@ Result<proto::SnapshotInfo> SnapshotService::create(Call& call, const proto::Sna
 
 Result<void> SnapshotService::remove_named(CutCommand removal, const Call* answers) {
   const stored::Cut cut = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Cut> {
-    const auto entry = get_record<stored::Entry>(view, key::shelved(removal.directory(), removal.remove()));
-    if (!entry) return fail(Code::not_found, "there is no snapshot " + quoted_name(removal.remove()));
-    return cut_in_slot(view, slot_of(entry->object())).value();
+    const stored::Entry entry = WICK_TRY(find_snapshot(view, removal.directory(), removal.remove()));
+    return cut_in_slot(view, slot_of(entry.object())).value();
   }));
   WICK_TRY(names_.persist([&] { return commit_cut_command(names_, removal, answers); }));
   drop_everywhere(names_, only(cut));
@@ -182,22 +194,28 @@ Result<proto::Granted> SnapshotService::borrow(Call& call, const proto::Nothing&
   WICK_TRY(require_gate());
   if (is_frozen(call.object())) return fail(Code::invalid, "it is in a snapshot already");
   const stored::Cut cut = WICK_TRY(take_cut(names_, call.object(), true));
-  return names_.read([&](View& view) -> Result<proto::Granted> {
-    WICK_TRY(load_directory(view, call.object(), call.generation));
-    const uint64_t top = frozen_number(call.object(), slot_of_cut(cut.point().id()));
-    proto::Granted granted;
-    granted.set_capability(
-        names_.keys()
-            .make(top, WICK_TRY(load_frozen(view, top)).generation(), kRead, call.capability.grant)
-            .wire());
-    return granted;
+  return names_.read([&](View& view) {
+    return unsealed_top(view, names_, call, frozen_number(call.object(), slot_of_cut(cut.point().id())));
   });
+}
+
+Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::SnapshotRequest& request) {
+  WICK_TRY(check_name(request.name()));
+  return names_.read([&](View& view) -> Result<proto::Granted> {
+    const stored::Entry entry = WICK_TRY(find_snapshot(view, call.object(), request.name()));
+    return unsealed_top(view, names_, call, entry.object());
+  });
+}
+
+Result<proto::Endings> SnapshotService::list_endings(Call& call, const proto::EndingsRequest& request) {
+  WICK_TRY(require_gate());
+  return directory::list_endings(names_, call.capability, request);
 }
 
 Result<stored::Cut> SnapshotService::borrowed_cut(const Call& call) {
   return names_.read([&](View& view) -> Result<stored::Cut> {
     const stored::Directory top = WICK_TRY(load_directory(view, call.object(), call.generation));
-    const auto cut = top.has_as_of() ? find_cut(view, top.as_of()) : std::nullopt;
+    const auto cut = top.has_as_of() ? cut_in_slot(view, slot_of(call.object())) : std::nullopt;
     if (cut && cut->borrowed() && cut->root() == live_number(call.object())) return *cut;
     return fail(Code::denied, "that is not the top of a snapshot without a name");
   });

@@ -22,6 +22,8 @@ class SnapshotService : public proto::DirectorySnapshotsService {
   Result<proto::SnapshotList> list(Call& call, const proto::Nothing& request) override;
   Result<proto::NameEntry> open_shelf(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> schedule(Call& call, const proto::ScheduleRequest& request) override;
+  Result<proto::Granted> unseal(Call& call, const proto::SnapshotRequest& request) override;
+  Result<proto::Endings> list_endings(Call& call, const proto::EndingsRequest& request) override;
   Result<proto::Granted> borrow(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> renew(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> give_back(Call& call, const proto::Nothing& request) override;

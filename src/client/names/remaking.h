@@ -1,0 +1,39 @@
+// Makes a tree equal to an earlier state of it, by changing only what differs. It is many changes, and one
+// that has stopped can be run again.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "client/names/tree_progress.h"
+#include "wick/snapshots.h"
+
+namespace wick {
+
+struct PastDirectory {
+  std::vector<Entry> entries = {};
+  std::set<std::string> unknown = {};  // These names are left as they are.
+  std::optional<int64_t> modified = std::nullopt;
+};
+
+// Is given the top, and the homes in what it has returned, each up to twice.
+using PastTree = std::function<Result<PastDirectory>(const Capability& directory)>;
+
+struct RemakeOptions {
+  bool is_dry_run = false;
+  // Hears of each change: "restore" or "remove", and the path.
+  std::function<void(std::string_view verb, std::string_view path)> tell = {};
+};
+
+// Returns how many names it has changed. A dry run may have no `top`.
+Result<uint64_t> remake_tree(const Client& client, const PastTree& past, const Capability& past_top,
+                             const std::optional<Capability>& top, TreeProgress& progress,
+                             const RemakeOptions& options = {});
+
+// Takes the snapshot that undoes `remake`, and runs that. The snapshot goes again if nothing has changed.
+Result<RolledBack> with_way_back(const Client& client, const Target& tree, TreeProgress& progress,
+                                 const std::function<Result<uint64_t>()>& remake);
+
+}  // namespace wick

@@ -1,0 +1,28 @@
+// Calls to the `DirectorySnapshots` service.
+#pragma once
+
+#include "protocol/snapshot.wick.h"
+#include "wick/names.h"
+
+namespace wick {
+
+inline bool is_from_earlier_release(const Error& error) {
+  return error.code == Code::invalid && error.message.ends_with("has no such operation");
+}
+
+template <typename Reply, typename Request>
+Result<Reply> ask_about_snapshots(const Client& client, const Capability& directory,
+                                  Result<Reply> (proto::DirectorySnapshotsStub::*operation)(const Capability&,
+                                                                                            const Request&,
+                                                                                            const Via&) const,
+                                  const Request& request) {
+  auto reply = (proto::DirectorySnapshotsStub(client.session.kernel()).*operation)(directory, request,
+                                                                                   {client.deadline()});
+  if (reply || !is_from_earlier_release(reply.error())) return reply;
+  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+}
+
+// The top of one of the directory's snapshots, as in `StillTree::hold`.
+Result<Capability> unsealed_top(const Client& client, const Capability& directory, std::string_view name);
+
+}  // namespace wick

@@ -1,0 +1,69 @@
+#include "servers/directory/snapshots/endings.h"
+
+#include "protocol/gates.h"
+#include "servers/common/shared_settings.h"
+#include "servers/directory/entries.h"
+#include "servers/directory/keys.h"
+#include "servers/directory/reading.h"
+#include "servers/directory/versions.h"
+
+namespace wick::directory {
+namespace {
+
+constexpr int kKeysInAPage = 1024;
+
+// An event's entry may have gone where the caller has no rights, so it shows no capability.
+void show_event(const stored::PastEntry& past, proto::Endings::Ending& ending) {
+  const stored::Entry& former = past.former();
+  proto::NameEntry& shown = *ending.mutable_entry();
+  shown.set_kind(static_cast<uint32_t>(EntryKind::symlink));
+  shown.set_mode(former.mode());
+  shown.set_changed(former.changed());
+  shown.set_modified(former.has_modified() ? former.modified() : former.changed());
+  shown.set_serial(former.serial());
+  shown.set_links(former.links());
+  ending.set_object(former.object());
+  ending.set_is_event(true);
+  ending.set_is_forgotten(!past.has_former());
+  ending.set_left_directory(past.event() == stored::PastEntry::MOVED && past.moved_to().empty());
+}
+
+}  // namespace
+
+Result<proto::Endings> list_endings(NameGroup& names, const Capability& capability,
+                                    const proto::EndingsRequest& request) {
+  const std::string prefix = key::history_of(capability.object, {});
+  const int64_t now = names.loop().wall_time();
+  const Duration retention = std::min(known_settings(names.context()).retention, Duration(now));
+  return names.read([&](View& view) -> Result<proto::Endings> {
+    const stored::Directory directory = WICK_TRY(open_even_if_removed(view, names, capability));
+    if (!directory.held().empty()) return held_up();
+    view.observe({capability.object});
+    proto::Endings page;
+    page.set_whole_since(is_open(Gate::authors, names.group().version())
+                             ? std::max(now - retention.count(), events_since(view, now))
+                             : now);
+    int keys = 0;
+    const auto add = [&](std::string_view key, std::string_view value) {
+      const auto past = parse_record<stored::PastEntry>(value);
+      const std::string_view name = key::name_in_history(key);
+      const bool never_stood = past.has_entry() && past.ended_at() == past.entry().version();
+      // `forget` leaves an event of its own.
+      if (past.wall_time() > request.since() && !name.empty() && !never_stood && !past.forgotten()) {
+        proto::Endings::Ending& ending = *page.add_endings();
+        ending.set_ended(past.wall_time());
+        ending.mutable_entry()->set_name(std::string(name));
+        past.has_entry() ? export_entry(names.keys(), directory, capability.rights, name, past.entry(),
+                                        *ending.mutable_entry())
+                         : show_event(past, ending);
+      }
+      if (++keys == kKeysInAPage) page.set_after(std::string(key.substr(prefix.size())));
+      return keys < kKeysInAPage;
+    };
+    view.scan(prefix + request.after() + (request.after().empty() ? "" : std::string(1, '\0')),
+              prefix_end(prefix), add);
+    return page;
+  });
+}
+
+}  // namespace wick::directory

@@ -1,0 +1,13 @@
+// A directory's history, for working out what its names were at some time.
+#pragma once
+
+#include "protocol/snapshot.pb.h"
+#include "servers/directory/name_group.h"
+
+namespace wick::directory {
+
+// It verifies the capability, and takes a directory that has been removed.
+Result<proto::Endings> list_endings(NameGroup& names, const Capability& capability,
+                                    const proto::EndingsRequest& request);
+
+}  // namespace wick::directory

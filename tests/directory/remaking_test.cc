@@ -1,0 +1,176 @@
+// Rolling a tree back to a snapshot, and restoring it as it was at a time.
+#include <gmock/gmock.h>
+
+#include "client/names/trees.h"
+#include "directory/snapshot_testing.h"
+#include "platform/random.h"
+
+namespace wick::test {
+namespace {
+
+// Few names, so that they are taken again by things of other kinds. Many of the changes are refused.
+void scramble(NameSpace& names, Random& random, int changes) {
+  const auto any_path = [&] {
+    std::string path = "/show";
+    for (uint64_t depth = 1 + random.below(3); depth > 0; --depth)
+      path += fmt::format("/{}", random.below(3));
+    return names.at(path);
+  };
+  for (int made = 0; made < changes;) {
+    const uint64_t choice = random.below(12);
+    const std::string text = std::to_string(random.below(1000));
+    const auto mode = static_cast<uint32_t>(0700 + random.below(64));
+    const bool is_made = choice < 3    ? names.mkdir(any_path()).has_value()
+                         : choice < 5  ? names.write(any_path(), text).has_value()
+                         : choice == 5 ? names.symlink(any_path(), text).has_value()
+                         : choice == 6 ? names.set_attributes(any_path(), {.mode = mode}).has_value()
+                         : choice == 7 ? names.remove_tree(any_path()).has_value()
+                                       : names.rename(any_path(), any_path()).has_value();
+    made += is_made ? 1 : 0;
+  }
+}
+
+class Remaking : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Remaking, testing::ValuesIn(seeds(3)));
+
+TEST_P(Remaking, ARollbackGivesTheSnapshotAndCanBeUndone) {
+  with_names([&](SimCluster&, NameSpace& names) {
+    Random random(GetParam());
+    Snapshots snapshots(names.client());
+    const Target show{names.make("/show")};
+    for (int round = 0; round < 12; ++round) {
+      scramble(names, random, 15);
+      const Picture then = must(picture_of(names, "/show"));
+      const std::string name = must(snapshots.create(show, std::to_string(round))).name;
+      scramble(names, random, 20);
+      if (round % 2 == 0) must(names.forget(show, true));
+      const Picture now = must(picture_of(names, "/show"));
+      const RolledBack done = must(snapshots.roll_back(show, name));
+      ASSERT_EQ(must(picture_of(names, "/show")), then);
+      EXPECT_EQ(must(snapshots.roll_back(show, name)).names, 0);
+      if (round % 3 != 0 || done.undo.empty()) continue;
+      must(snapshots.roll_back(show, done.undo));
+      ASSERT_EQ(must(picture_of(names, "/show")), now);
+    }
+  });
+}
+
+TEST_P(Remaking, ARestoreGivesTheTreeOfAnyTime) {
+  with_names([&](SimCluster& cluster, NameSpace& names) {
+    Random random(GetParam());
+    const Target show{names.make("/show")};
+    std::vector<std::pair<int64_t, Picture>> states;
+    for (int round = 0; round < 12; ++round) {
+      cluster.loop().sleep_for(3s);
+      states.emplace_back(cluster.loop().wall_time(), must(picture_of(names, "/show")));
+      cluster.loop().sleep_for(3s);
+      scramble(names, random, 20);
+      const auto& [time, then] = states[random.below(states.size())];
+      const Picture now = must(picture_of(names, "/show"));
+      trees::RestoreAt options{.is_dry_run = true,
+                               .remark = [](std::string_view line) { ADD_FAILURE() << line; }};
+      const uint64_t foretold = must(trees::restore_at(names.client(), show, time, options)).names;
+      EXPECT_TRUE(foretold > 0 || now == then);
+      ASSERT_EQ(must(picture_of(names, "/show")), now);
+      options.is_dry_run = false;
+      const std::string path = round % 3 == 2 ? "/show" : fmt::format("/copy{}", round);
+      if (path != "/show") options.to = names.at(path);
+      must(trees::restore_at(names.client(), show, time, options));
+      ASSERT_EQ(must(picture_of(names, path)), then) << "round " << round;
+    }
+  });
+}
+
+TEST(RemakingCases, ARestoreNamesWhatItCannotKnow) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    for (const char* path : {"/show/a", "/show/b", "/private"}) names.make(path);
+    for (const char* name : {"close", "secret", "forgotten", "plain"})
+      must(names.write(names.at(fmt::format("/show/a/{}", name)), "old"));
+    cluster.loop().sleep_for(10s);
+    const int64_t time = cluster.loop().wall_time();
+    cluster.loop().sleep_for(500ms);
+    must(names.rename(names.at("/show/a/close"), names.at("/show/b/close")));
+    cluster.loop().sleep_for(10s);
+    must(names.rename(names.at("/show/a/secret"), names.at("/private/secret")));
+    for (const char* path : {"/show/a/forgotten", "/show/a/plain"}) must(names.write(names.at(path), "new"));
+    must(names.forget(names.at("/show/a/forgotten")));
+    std::vector<std::string> said;
+    const auto note = [&](std::string_view line) { said.emplace_back(line); };
+    const Target show{names.get("/show").capability};
+    EXPECT_CODE(trees::restore_at(names.client(), {names.restricted(show.start, kRead)}, time, {}),
+                Code::denied);
+    EXPECT_CODE(trees::restore_at(names.client(), show, time, {.report = note, .remark = note}),
+                Code::incomplete);
+    using testing::StartsWith;
+    EXPECT_THAT(said, testing::UnorderedElementsAre(StartsWith("./a/close was moved at about"),
+                                                    StartsWith("./a/secret has been moved out"),
+                                                    StartsWith("./a/forgotten: its history")));
+    const Picture expected{{"/a", "755 /"},
+                           {"/a/close", "644 old"},
+                           {"/a/forgotten", "644 new"},
+                           {"/a/plain", "644 old"},
+                           {"/b", "755 /"}};
+    EXPECT_EQ(must(picture_of(names, "/show")), expected);
+  });
+}
+
+TEST(RemakingCases, ARollbackKeepsSharesAndGivesNoMoreRightsThanItsCallerHas) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Capability renamed = names.make("/show/renamed");
+    const Capability removed = names.make("/show/removed");
+    const Capability forgotten = names.make("/show/forgotten");
+    const Capability library = names.restricted(names.make("/library"), kRead | kWrite);
+    must(names.link(names.at("/show/inward"), names.restricted(forgotten, kRead)));
+    must(names.link(names.at("/show/library"), library));
+    must(names.write(names.at("/show/renamed/f"), "f"));
+    must(names.seal(names.at("/show/renamed"), names.at("/show/sealed")));
+    const Capability show = names.get("/show").capability;
+    Snapshots snapshots(names.client());
+    must(snapshots.create({show}, "monday"));
+    must(names.unlink(names.at("/show/renamed/f")));
+    must(names.rename(names.at("/show/renamed"), names.at("/show/other")));
+    for (const char* name : {"removed", "forgotten", "library", "sealed"})
+      must(names.remove_tree({show, {name}}));
+    for (const char* name : {"forgotten", "sealed"}) must(names.forget({show, {name}}));
+
+    EXPECT_CODE(snapshots.roll_back({names.restricted(show, kRead | kWrite)}, "monday"), Code::denied);
+    must(snapshots.roll_back({show}, "monday"));
+    EXPECT_EQ(names.get("/show/renamed").capability, renamed);
+    EXPECT_EQ(names.get("/show/removed").capability, removed);
+    EXPECT_EQ(names.get("/show/library").capability, library);
+    EXPECT_EQ(names.get("/show/inward").capability,
+              names.restricted(names.get("/show/forgotten").capability, kRead));
+    EXPECT_EQ(names.get("/show/renamed/f").capability.rights, kAllRights);
+    EXPECT_TRUE(names.get("/show/sealed/f").sealed);
+
+    must(names.unlink(names.at("/show/renamed/f")));
+    must(snapshots.roll_back({names.restricted(show, kAllRights & ~kOwn)}, "monday"));
+    EXPECT_EQ(names.get("/show/renamed/f").capability.rights, kAllRights & ~kOwn);
+  });
+}
+
+TEST(RemakingCases, ASealOfAChangingTreeHasOneInstantAndLeavesNoSnapshot) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    for (int shot = 0; shot < 6; ++shot) names.make(fmt::format("/show/{}", shot));
+    const auto place = [&](int move) { return names.at(fmt::format("/show/{}/hero", move * 5 % 6)); };
+    must(names.write(place(0), "hero"));
+    const Capability passing = must(names.write(names.at("/show/passing"), "")).capability;
+    Threads moving(cluster.loop());
+    moving.spawn([&] {
+      for (int move = 0;; ++move) must(names.rename(place(move), place(move + 1)));
+    });
+    for (int copy = 0; copy < 4; ++copy) {
+      const std::string path = fmt::format("/copy{}", copy);
+      must(names.seal(names.at("/show"), names.at(path)));
+      EXPECT_EQ(must(picture_of(names, path)).size(), 8);
+      must(names.remove_tree(names.at(path)));
+    }
+    moving.cancel();
+    must(names.unlink(names.at("/show/passing")));
+    must(names.forget(names.at("/"), true));
+    EXPECT_TRUE(cluster.eventually([&] { return is_gone(names, passing); }, 100s));
+  });
+}
+
+}  // namespace
+}  // namespace wick::test
