@@ -106,9 +106,13 @@ std::vector<std::string> CommandLine::paths() const {
   return found;
 }
 
-std::string CommandLine::without_numbers() const {
+std::string CommandLine::without_numbers(Folders folders) const {
   std::string text = directory + '\0';
-  for (const std::string& argument : arguments) append_without_numbers(text, argument);
+  for (const std::string& argument : arguments) {
+    append_without_numbers(text, argument);
+    if (folders == Folders::kept)
+      each_word(argument, [&](std::string_view word) { text += folder_of(word); });
+  }
   return text;
 }
 

@@ -38,8 +38,10 @@ struct CommandLine {
   // be paths, in order.
   std::vector<std::string> paths() const;
 
-  // Equal for the frames of one job: its words with every number left out.
-  std::string without_numbers() const;
+  // Equal for the frames of one job: its words with every number left out. The numbers in folders' names tell
+  // one shot from another.
+  enum class Folders : uint8_t { changed, kept };
+  std::string without_numbers(Folders folders = Folders::changed) const;
   // Equal for jobs that do the same to other files: of a file's name only the extension is left.
   std::string without_files() const;
 };

@@ -134,6 +134,7 @@ void Prefetcher::listed(std::string folder) { log_.add(std::move(folder), Need::
 bool Prefetcher::opened(const std::string& path, const Entry& entry,
                         std::shared_ptr<const ChunkSet> chunks_read) {
   const File file = entry.file();
+  if (chunks_read) live_.opened(file, chunks_read);
   PathUse* access = log_.add(path, Need::contents);
   if (access == nullptr) return true;
   access->chunks_read = std::move(chunks_read);

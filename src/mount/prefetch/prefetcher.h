@@ -13,6 +13,7 @@
 #include <unordered_set>
 
 #include "mount/prefetch/library_follower.h"
+#include "mount/prefetch/live_profile.h"
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/reference_follower.h"
 #include "mount/prefetch/sequence_follower.h"
@@ -33,7 +34,10 @@ class Prefetcher {
   void listed(std::string folder);
   // False if no profile had expected it.
   bool opened(const std::string& path, const Entry& file, std::shared_ptr<const ChunkSet> chunks_read);
-  void read(uint64_t object, files::Extent extent) { fetcher_.note_read(object, extent); }
+  void read(uint64_t object, files::Extent extent) {
+    fetcher_.note_read(object, extent);
+    live_.note_read(object, extent);
+  }
 
   // Sets `given` to those chunks of a large file whose pages are worth giving to Linux ahead.
   void choose_pages(const std::string& path, uint64_t size, ChunkSet& chunks);
@@ -68,6 +72,8 @@ class Prefetcher {
   Instant began_ = fetcher_.client().session.loop().now();
   ReferenceFollower references_;
   LibraryFollower libraries_;
+  LiveProfile live_{fetcher_.client(), profiles_,
+                    ProfileStore::live_key_of(command_, fetcher_.client().login.root)};
   SequenceFollower sequences_;
   WalkFollower walks_;
   Sidecars sidecars_{command_.paths()};

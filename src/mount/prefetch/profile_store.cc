@@ -31,6 +31,18 @@ std::array<std::string, 3> ProfileStore::keys_of(const CommandLine& command, con
   return {"command " + owner + command.without_numbers(), "own kind " + owner + kind, "kind " + kind};
 }
 
+std::string ProfileStore::live_key_of(const CommandLine& command, const Capability& root) {
+  return "live " + root.wire() + command.without_numbers(CommandLine::Folders::kept);
+}
+
+std::optional<proto::LiveParts> ProfileStore::trade(std::string_view key, proto::LiveReads reads) {
+  const auto to = address(session_, key);
+  if (!to) return std::nullopt;
+  reads.set_hash(to->key.hash());
+  auto parts = proto::ProfilesStub(session_.kernel()).trade(pool_pass_, reads, to->via);
+  return parts ? std::optional(std::move(*parts)) : std::nullopt;
+}
+
 Bytes ProfileStore::get_bytes(std::string_view key) {
   Bytes wire;
   if (auto to = address(session_, key)) {

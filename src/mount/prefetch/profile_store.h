@@ -8,6 +8,11 @@
 #include "mount/prefetch/profile.h"
 #include "wick/session.h"
 
+namespace wick::proto {
+class LiveParts;
+class LiveReads;
+}  // namespace wick::proto
+
 namespace wick::mount {
 
 class ProfileStore {
@@ -16,13 +21,16 @@ class ProfileStore {
 
   // Those of a command's profiles, the narrowest first. Only the last is shared with other users.
   static std::array<std::string, 3> keys_of(const CommandLine& command, const Capability& root);
+  // That of its live profile, which no other user shares.
+  static std::string live_key_of(const CommandLine& command, const Capability& root);
 
-  // Both block. `key` is any text, of which only a hash leaves the processor.
+  // These block. `key` is any text, of which only a hash leaves the processor.
   Profile get(std::string_view key) { return Profile::parse(get_bytes(key)).value_or(Profile()); }
   void put(std::string_view key, const Profile& profile) { put_bytes(key, profile.wire()); }
   // The same for any other hint.
   Bytes get_bytes(std::string_view key);
   void put_bytes(std::string_view key, Bytes bytes);
+  std::optional<proto::LiveParts> trade(std::string_view key, proto::LiveReads reads);
 
  private:
   Session& session_;
