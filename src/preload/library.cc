@@ -17,6 +17,7 @@
 #include "preload/answers.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
+#include "preload/offered_reads.h"
 #include "protocol/saving.h"
 
 namespace wick::preload {
@@ -52,6 +53,16 @@ int stat_path(int directory, const char* path, void* out, int flags, auto& next,
 bool has_ended(DIR* listing) {
   static constinit Next<long(DIR*)> tell{"telldir"};
   return !kOnDesk && (*tell)(listing) == kEndOfListing;
+}
+
+int opened(int descriptor, int flags) {
+  return kOnDesk ? descriptor : offered_reads.note_open(descriptor, (flags & O_ACCMODE) == O_RDONLY);
+}
+
+// C++'s file streams open with stdio, and then read the descriptor.
+FILE* opened(FILE* stream, const char* mode) {
+  if (!kOnDesk && stream != nullptr) offered_reads.note_open(stream->_fileno, mode[0] == 'r');
+  return stream;
 }
 
 // Each write to the mount is a round trip, and stdio's buffer is 8 KiB whatever `st_blksize` asks for.
@@ -121,6 +132,12 @@ int save_everything(int descriptor) {
   const auto given = answer;                                 \
   return given ? *given : (*next)(__VA_ARGS__)
 
+// The same for an open.
+#define WICK_OPEN(directory, function, ...)                  \
+  static constinit Next<decltype(function)> next{#function}; \
+  const auto given = answer_open(directory, path, flags);    \
+  return given ? *given : opened((*next)(__VA_ARGS__), flags)
+
 // Declares `mode`, which follows the flags of an open only if they make a file.
 #define WICK_MODE(flags)                                            \
   va_list rest;                                                     \
@@ -141,22 +158,22 @@ using namespace wick::preload;
 #define WICK_INTERPOSE(suffix)                                                                          \
   int open##suffix(const char* path, int flags, ...) {                                                  \
     WICK_MODE(flags);                                                                                   \
-    WICK_ANSWER(answer_open(AT_FDCWD, path, flags), open##suffix, path, flags, mode);                   \
+    WICK_OPEN(AT_FDCWD, open##suffix, path, flags, mode);                                               \
   }                                                                                                     \
   int openat##suffix(int directory, const char* path, int flags, ...) {                                 \
     WICK_MODE(flags);                                                                                   \
-    WICK_ANSWER(answer_open(directory, path, flags), openat##suffix, directory, path, flags, mode);     \
+    WICK_OPEN(directory, openat##suffix, directory, path, flags, mode);                                 \
   }                                                                                                     \
   int __open##suffix##_2(const char* path, int flags) {                                                 \
-    WICK_ANSWER(answer_open(AT_FDCWD, path, flags), __open##suffix##_2, path, flags);                   \
+    WICK_OPEN(AT_FDCWD, __open##suffix##_2, path, flags);                                               \
   }                                                                                                     \
   int __openat##suffix##_2(int directory, const char* path, int flags) {                                \
-    WICK_ANSWER(answer_open(directory, path, flags), __openat##suffix##_2, directory, path, flags);     \
+    WICK_OPEN(directory, __openat##suffix##_2, directory, path, flags);                                 \
   }                                                                                                     \
   FILE* fopen##suffix(const char* path, const char* mode) {                                             \
     WICK_NEXT(fopen##suffix);                                                                           \
     if (mode[0] == 'r' && answer_open(AT_FDCWD, path, O_RDONLY)) return nullptr;                        \
-    return with_large_buffer((*next)(path, mode), mode);                                                \
+    return with_large_buffer(opened((*next)(path, mode), mode), mode);                                  \
   }                                                                                                     \
   dirent##suffix* readdir##suffix(DIR* listing) {                                                       \
     WICK_NEXT(readdir##suffix);                                                                         \
@@ -253,6 +270,16 @@ int isatty(int descriptor) noexcept {
 }
 
 #ifndef WICK_ON_DESK
+ssize_t read(int descriptor, void* out, size_t size) {
+  WICK_ANSWER(offered_reads.read(descriptor, out, size), read, descriptor, out, size);
+}
+ssize_t pread(int descriptor, void* out, size_t size, off_t offset) {
+  WICK_ANSWER(offered_reads.pread(descriptor, out, size, offset), pread, descriptor, out, size, offset);
+}
+ssize_t pread64(int descriptor, void* out, size_t size, off64_t offset) {
+  WICK_ANSWER(offered_reads.pread(descriptor, out, size, offset), pread64, descriptor, out, size, offset);
+}
+
 // A job's other file systems are read-only or end with it, so they have nothing to save.
 int syncfs(int descriptor) noexcept {
   struct statx file;

@@ -113,7 +113,7 @@ void PageFills::fill(uint64_t inode, files::Extent pages, std::vector<Bytes> byt
   filler_->called.notify_one();
   under_way_.push_back({inode, pages, ++begun_});
   ++loop_.counter("mount_page_fills_total");
-  outwait(inode);
+  await_fills(inode, kNever);
 }
 
 void PageFills::start() {
@@ -129,6 +129,11 @@ void PageFills::start() {
 }
 
 bool PageFills::outwait(uint64_t inode, Instant deadline) {
+  if (before_change) before_change(inode);
+  return await_fills(inode, deadline);
+}
+
+bool PageFills::await_fills(uint64_t inode, Instant deadline) {
   uint64_t last = 0;
   for (const UnderWay& fill : under_way_) last = fill.inode == inode ? fill.number : last;
   return ended_ >= last || progress_.wait_for([&] { return ended_ >= last; }, deadline);

@@ -32,10 +32,14 @@ class PageFills {
   // `request` is for the first of `pages`, and `bytes` begin with those. It is answered once Linux has taken
   // the others. Nothing may change those bytes of the inode meanwhile: see `outwait`.
   void answer(Request& request, uint64_t inode, files::Extent pages, std::vector<Bytes> bytes);
-  // Blocks until the inode's fills from before now are over, or until the deadline (false).
+  // Call it before the inode's bytes change. Blocks until its fills from before now are over, or until the
+  // deadline (false).
   bool outwait(uint64_t inode, Instant deadline = kNever);
   // For when the connection has ended, which the clone would otherwise keep open.
   void stop();
+
+  // For whoever else has given a job an inode's bytes. `outwait` calls it first.
+  std::function<void(uint64_t inode)> before_change;
 
  private:
   struct Filler;
@@ -46,6 +50,7 @@ class PageFills {
     uint64_t number = 0;
   };
 
+  bool await_fills(uint64_t inode, Instant deadline);
   void start();
   void fill(uint64_t inode, files::Extent pages, std::vector<Bytes> bytes);
 

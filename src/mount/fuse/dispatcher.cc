@@ -12,6 +12,7 @@
 #include "mount/freshness/reads_under_way.h"
 #include "mount/fuse/dots.h"
 #include "mount/fuse/hard_links.h"
+#include "mount/fuse/library_reads.h"
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/name_changes.h"
@@ -53,7 +54,11 @@ Access access_of(const fuse_file_info* file) { return access_in(file->fh); }
 
 // Nothing for a request that no process waits for, or that waits for another process.
 std::optional<Waits::Kind> wait_of(const Connection& connection) {
-  switch (reinterpret_cast<const fuse_in_header*>(connection.message().get())->opcode) {
+  const auto* header = reinterpret_cast<const fuse_in_header*>(connection.message().get());
+  if (header->opcode == FUSE_IOCTL &&
+      reinterpret_cast<const fuse_ioctl_in*>(header + 1)->cmd == preload::kTellOfReads)
+    return proto::Waits::BYTES;
+  switch (header->opcode) {
     case FUSE_LOOKUP:
     case FUSE_GETATTR:
     case FUSE_ACCESS:
@@ -399,6 +404,8 @@ LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
 }
 
 void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
+  // A holder that has lost its lock must hear so when it reads.
+  leave_to_linux(dispatcher(raw).tree, *inode_at(raw, id));
   const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     WICK_TRY(settle_names(tree));
     return tree.locks.set(request, inode, call);
@@ -528,6 +535,11 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     if (InstanceNews news; call == kTellOfInstance && size == sizeof news) {
       std::memcpy(&news, input, sizeof news);
       return start_even_if_fenced(raw, hear_of_instance, inode_at(raw, id), news);
+    }
+    if (preload::ReadNews news;
+        call == preload::kTellOfReads && size == sizeof news && !inode_at(raw, id)->directory) {
+      std::memcpy(&news, input, sizeof news);
+      return start(raw, hear_of_reads, inode_at(raw, id), news);
     }
     if (call == kSaveEverything) return start(raw, save_everything);
     if (call == kConfirmLocks) return start_even_if_fenced(raw, confirm_locks, inode_at(raw, id));

@@ -10,12 +10,6 @@ namespace {
 
 bool is_plainly_saved(const Inode& inode) { return !inode.writing && !inode.follows; }
 
-// Whatever changes an inode's bytes first makes this false or gives it another capability, and then waits for
-// the fills that are under way.
-bool may_be_filled(const Inode& inode) {
-  return is_plainly_saved(inode) && !inode.superseded && !inode.was_locked && !inode.shown_size;
-}
-
 // False if the request is still to be answered.
 bool answer_with_fill(Tree& tree, Request& request, Inode& inode, LinuxGuesses::Wider wider) {
   const File file = inode.entry.file();
@@ -29,6 +23,10 @@ bool answer_with_fill(Tree& tree, Request& request, Inode& inode, LinuxGuesses::
 }
 
 }  // namespace
+
+bool may_be_filled(const Inode& inode) {
+  return is_plainly_saved(inode) && !inode.superseded && !inode.was_locked && !inode.shown_size;
+}
 
 Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode, files::Extent read) {
   if (is_plainly_saved(*inode) && tree.inputs.declines(request.thread(), *inode, read))

@@ -33,6 +33,8 @@ class ChunkSet {
 
   std::map<uint64_t, Visit> visits;  // By chunk.
   std::vector<uint64_t> given;       // The chunks that Linux was given ahead, whose reads cannot be seen.
+  uint64_t bytes_by_library = 0;
+  bool is_left_to_linux = false;  // The preloaded library is offered it no more.
   bool is_program = false;
 };
 

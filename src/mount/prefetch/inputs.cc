@@ -93,6 +93,11 @@ LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent
                         limit_for_widening(client_.session.file_cache(), *saved, read));
 }
 
+void Inputs::read_exactly(const Inode& file, files::Extent read) {
+  fetches_alone(file, read);
+  this->read(file, read);
+}
+
 void Inputs::read(const Inode& file, files::Extent read) {
   if (!file.chunks_read) return;
   const uint64_t object = file.entry.capability.object;

@@ -44,6 +44,8 @@ class Inputs {
   // For such a read that was not refused. Adds the pages that Linux would probably ask for next, one by one.
   LinuxGuesses::Wider widen(pid_t thread, const Inode& file, files::Extent read);
   void read(const Inode& file, files::Extent read);
+  // The same for a read that is a program's own, and no guess of Linux's.
+  void read_exactly(const Inode& file, files::Extent read);
 
  private:
   bool fetches_alone(const Inode& file, files::Extent read);
