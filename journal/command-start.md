@@ -38,6 +38,7 @@ rid of them too, but needs another `exec` for every node, and two files that mus
 
 A build's commands now also share one query of the map each second, which saves each a handshake, and the servers about 0.7 core-ms. The queue's handshake
 leaves before the command looks up its user and its program, which hides about 0.4 ms of that round trip. The command's total went from 8.1 to 6.0 core-ms.
+On a quiet machine the whole overhead went [from 16.3 ms to 15.4](looks-on-a-desk.md#times), which is within the noise of three runs.
 
 ## A resident agent was not built
 

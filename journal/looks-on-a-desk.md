@@ -62,6 +62,26 @@ is real, and the second if the index has the same parents as Linux.
 
 It is not preloaded by default, since only the user's profile or the administrator can do that, and a library in every program is theirs to choose.
 
+## Times
+
+On a quiet 32-core virtual machine, `1597a489` and the code with all of this ran three times each, in turns. These are times a local disk, but for the last three rows.
+
+| | Before | After | After, with the index |
+| --- | --- | --- | --- |
+| `ls -lR` | 42.7, 47.1, 38.7 | 22.2, 17.6, 23.6 | 3.3, 3.1, 3.1 |
+| `git status` | 24.6, 23.9, 23.7 | 21.3, 23.2, 22.4 | 5.9, 6.7, 5.7 |
+| `gcc -E` | 3.9, 4.1, 3.7 | 3.7, 3.7, 3.7 | 1.5, 1.4, 1.4 |
+| Imports | 3.2, 3.2, 3.1 | 3.1, 3.0, 3.3 | 1.7, 1.5, 1.7 |
+| Imports from a sealed tree | 2.9, 3.0, 3.3 | 2.5, 2.9, 2.8 | 1.5, 1.7, 1.6 |
+| `tar x`, ms a file | 5.4, 6.0, 4.9 | 6.1, 5.2, 6.2 | |
+| `cp -r`, ms a file | 4.6, 5.1, 4.2 | 4.8, 4.4, 5.5 | |
+| [`wick run -- true`](command-start.md#page-faults), ms of overhead | 16.3, 17.3, 14.9 | 15.4, 16.3, 14.9 | |
+
+The last three are within the noise. The new GETXATTR should cost `tar` about 0.05 ms a file.
+
+**What to try next.** A request took about 45 µs there, and only about 20 on an overloaded machine, where the program and the mount take turns on one core. So the waking of an idle
+core is probably half of every figure above. Keeping the two on one core was not tried.
+
 ## `rsync -a`
 
 At a round trip of 20 ms, `tar x` waits 42 ms for a file, all in `close`. That is its floor of two round trips and a sync. `rsync -a` waits 42 ms in each of

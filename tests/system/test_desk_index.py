@@ -144,7 +144,8 @@ class DeskIndex(MountTest):
 
     def test_a_job_is_not_given_the_library(self):
         def seen(before):
-            env = self.preloaded()
+            # A sanitized `wick` would refuse to start after another library.
+            env = {**self.preloaded(), "ASAN_OPTIONS": "verify_asan_link_order=0"}
             env["LD_PRELOAD"] += before
             return self.job('echo "${LD_PRELOAD-unset}"', env=env).stdout
 
