@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <filesystem>
 #include <random>
@@ -265,6 +266,25 @@ TEST(Offers, ALapsedLeaseStopsHitsAndANewOneFindsThePages) {
     must(processor.bring(1, processor.files[1], tile));
     EXPECT_TRUE(processor.read(processor.table(), 1, tile));
     EXPECT_EQ(cluster.world().total("file_bytes_served_total"), served);
+  });
+}
+
+TEST(Offers, StoresLeaveMostDescriptorsToTheNode) {
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const Finally restore([&] { setrlimit(RLIMIT_NOFILE, &before); });
+  const rlimit few{256, before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  with_a_tile([](SimCluster& cluster, Processor& processor, int /*store*/) {
+    EXPECT_GT(cluster.world().total("page_store_bytes"), 0);
+    files::OpenFile file = must(files::OpenFile::from(processor.files[1]));
+    for (int count = 0; count < 1000; ++count) {
+      ++file.capability.object;
+      ASSERT_TRUE(processor.stores.prepare(file));
+      cluster.loop().sleep_for(100us);
+    }
+    EXPECT_FALSE(processor.read(processor.table(), 1, {kChunkSize + 5, kChunkSize + 9000}));
+    EXPECT_EQ(cluster.world().total("page_store_bytes"), 0);
   });
 }
 

@@ -27,11 +27,12 @@ void withdraw(preload::Offer& offer) {
 }
 
 Result<std::shared_ptr<PageStore>> PageStore::create(int folder, std::string name, uint64_t size,
+                                                     int64_t& all_bytes,
                                                      std::function<bool(const PageStore&)> admits) {
   Descriptor file(openat(folder, name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return system_error("cannot make a store of pages");
   std::shared_ptr<PageStore> store(
-      new PageStore(folder, std::move(name), std::move(file), size, std::move(admits)));
+      new PageStore(folder, std::move(name), std::move(file), size, all_bytes, std::move(admits)));
   if (fchmod(store->file_.get(), 0444) != 0 ||
       ftruncate(store->file_.get(), static_cast<off_t>(preload::bits_at(size) + size_of_bits(size))) != 0)
     return system_error("cannot make a store of pages");
@@ -45,12 +46,18 @@ PageStore::~PageStore() {
 Descriptor PageStore::close() {
   withdraw_offers();
   leaves_.clear();
+  count(-pages_);
   unlinkat(folder_, name_.c_str(), 0);
   return std::exchange(file_, Descriptor());
 }
 
 void PageStore::withdraw_offers() {
   for (preload::Offer* offer : std::exchange(offers_, {})) withdraw(*offer);
+}
+
+void PageStore::count(int64_t pages) {
+  pages_ += pages;
+  all_bytes_ += pages * static_cast<int64_t>(files::kLeafSize);
 }
 
 bool PageStore::write_bits(uint64_t chunk, Leaves leaves) {
@@ -79,7 +86,7 @@ bool PageStore::add(uint64_t offset, std::string_view bytes) {
     return false;
   }
   leaves_[chunk] = has;
-  pages_ += std::popcount(has & ~had);
+  count(std::popcount(has & ~had));
   return true;
 }
 
@@ -90,7 +97,7 @@ void PageStore::copy(uint64_t offset, std::span<char> out) const {
 void PageStore::remove(uint64_t chunk) {
   const auto found = leaves_.find(chunk);
   if (found == leaves_.end()) return;
-  pages_ -= std::popcount(found->second);
+  count(-std::popcount(found->second));
   leaves_.erase(found);
   WICK_CHECK(write_bits(chunk, 0));
   for (preload::Offer* offer : offers_) ++offer->changes;

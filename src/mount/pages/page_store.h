@@ -16,8 +16,9 @@ void withdraw(preload::Offer& offer);
 
 class PageStore final : public files::ChunkCache::Annex {
  public:
-  // Makes the file in `folder`. It takes pages only while `admits` says so.
+  // Makes the file in `folder`. It takes pages only while `admits` says so, and counts them in `all_bytes`.
   static Result<std::shared_ptr<PageStore>> create(int folder, std::string name, uint64_t size,
+                                                   int64_t& all_bytes,
                                                    std::function<bool(const PageStore&)> admits);
   ~PageStore() override;
 
@@ -42,14 +43,16 @@ class PageStore final : public files::ChunkCache::Annex {
   std::vector<Capability> shown_under;
 
  private:
-  PageStore(int folder, std::string name, Descriptor file, uint64_t size,
+  PageStore(int folder, std::string name, Descriptor file, uint64_t size, int64_t& all_bytes,
             std::function<bool(const PageStore&)> admits)
       : folder_(folder),
         name_(std::move(name)),
         file_(std::move(file)),
         size_(size),
+        all_bytes_(all_bytes),
         admits_(std::move(admits)) {}
 
+  void count(int64_t pages);
   bool write_bits(uint64_t chunk, files::Leaves leaves);
   void punch(uint64_t chunk);
 
@@ -57,9 +60,10 @@ class PageStore final : public files::ChunkCache::Annex {
   std::string name_;
   Descriptor file_;
   uint64_t size_;
+  int64_t& all_bytes_;
   std::function<bool(const PageStore&)> admits_;
   std::map<uint64_t, files::Leaves> leaves_;  // By chunk.
-  uint64_t pages_ = 0;
+  int64_t pages_ = 0;
   std::set<preload::Offer*> offers_;
 };
 

@@ -1,6 +1,8 @@
 #include "mount/pages/page_stores.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "client/files/file_cache.h"
@@ -10,18 +12,34 @@
 namespace wick::mount {
 namespace {
 
-// Each takes a descriptor.
 constexpr size_t kMostStores = 2048;
+constexpr size_t kDescriptorsForAStore = 8;
 constexpr size_t kMostCapabilities = 16;
 constexpr Duration kSweepEvery = 1s;
 
 static_assert(kMostGroups <= preload::kMostGroups);
+
+// Each takes a descriptor, and the node needs most of those for its jobs.
+size_t most_stores() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur / kDescriptorsForAStore, 1, kMostStores);
+}
+
+// Jobs' segments and indexes need room there too.
+int64_t half_of(int folder) {
+  struct statfs space{};
+  fstatfs(folder, &space);
+  return static_cast<int64_t>(space.f_blocks / 2) * space.f_bsize;
+}
 
 }  // namespace
 
 PageStores::PageStores(Session& session, int folder)
     : session_(session),
       folder_(folder),
+      most_stores_(most_stores()),
+      most_bytes_(half_of(folder)),
       sweeper_(session.loop(), [this] { sweep(); }),
       emptying_(session.loop()) {
   session_.leases().add_cache(*this);
@@ -33,6 +51,7 @@ PageStores::~PageStores() {
 }
 
 bool PageStores::admits(const PageStore& store) const {
+  if (bytes_ >= most_bytes_) return false;
   return std::ranges::all_of(store.shown_under, [&](const Capability& capability) {
     return session_.permits().known(capability) &&
            session_.leases().ends(group_of(capability.object)) > session_.loop().now();
@@ -62,9 +81,10 @@ Result<void> PageStores::prepare(const files::OpenFile& file) {
     stores_.splice(stores_.begin(), stores_, kept);
     return {};
   }
-  if (stores_.size() == kMostStores) drop(std::prev(stores_.end()));
-  std::shared_ptr<PageStore> store = WICK_TRY(PageStore::create(
-      folder_, fmt::format("pages-{}", ++made_), file.size, std::bind_front(&PageStores::admits, this)));
+  if (stores_.size() == most_stores_) drop(std::prev(stores_.end()));
+  std::shared_ptr<PageStore> store =
+      WICK_TRY(PageStore::create(folder_, fmt::format("pages-{}", ++made_), file.size, bytes_,
+                                 std::bind_front(&PageStores::admits, this)));
   session_.file_cache().chunks.attach(file.key({}), *store);
   stores_.push_front({file.key({}), std::move(store)});
   by_object_.emplace(file.capability.object, stores_.begin());

@@ -47,6 +47,9 @@ class PageStores final : public LeasedCache {
 
   Session& session_;
   int folder_;
+  size_t most_stores_;
+  int64_t most_bytes_;
+  int64_t& bytes_ = session_.loop().counter("page_store_bytes");
   uint64_t made_ = 0;
   Stores stores_;  // The most recently wanted first.
   std::unordered_multimap<uint64_t, Stores::iterator> by_object_;
