@@ -31,8 +31,7 @@ proto::Info info(PyConnection& connection, const py::object& target) {
 Capability restrict(PyConnection& connection, const py::object& target, std::string_view letters) {
   const Rights keep = value_or_raise(parse_rights(letters));
   return connection.call([keep, text = text_from(target)](Client& client) -> Result<Capability> {
-    return object::restrict(client.session.kernel(), WICK_TRY(capability_at(client, text)), keep,
-                            client.deadline());
+    return Names(client).share(WICK_TRY(capability_at(client, text)), keep);
   });
 }
 

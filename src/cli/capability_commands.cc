@@ -48,10 +48,9 @@ Result<void> cap_restrict_command(Command& command) {
   command.parse();
   const Result<Rights> keep = parse_rights(letters);
   if (!keep) command.wrong_usage(keep.error().message);
-  return with_target(command, text, [&](Client& client, Names&, const Target&) -> Result<void> {
+  return with_target(command, text, [&](Client& client, Names& names, const Target&) -> Result<void> {
     const Capability held = WICK_TRY(capability_at(client, text));
-    return print_capability(
-        command, WICK_TRY(object::restrict(client.session.kernel(), held, *keep, client.deadline())));
+    return print_capability(command, WICK_TRY(names.share(held, *keep)));
   });
 }
 

@@ -14,6 +14,7 @@
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
 #include "client/names/custody.h"
+#include "client/names/name_calls.h"
 #include "node/local/node_folders.h"
 #include "protocol/outage.h"
 #include "wick/names.h"
@@ -68,7 +69,10 @@ class NewLogin {
     return Handout::open(to, "the login of " + name + " in " + settings_.cluster.port.text());
   }
 
-  std::string text_of(const Client& client, const Login& login) const {
+  // Its root gets a grant, so that renewing the login ends whatever has been got through it.
+  Result<std::string> text_of(const Client& client, Login login) const {
+    login.root =
+        WICK_TRY(name_calls::share(client, login.root, kAllRights, sequence_of(login.file_pass.object)));
     const LoginFile text{settings_.cluster.port,
                          lasting_seeds(settings_.seed_names, *client.session.locator().known()), login};
     return "# A Wick login. Keep it private.\n" + toml_text(text);
@@ -138,8 +142,14 @@ Result<Capability> revoke_root(const Client& client, const std::string& name, co
     return root;
   }
   const Capability pass = WICK_TRY(admin_pass_of(client));
-  WICK_TRY(revoke_at_home(client.session, pass, root, client.deadline()));
-  return present_capability(client.session, pass, root.object, client.deadline());
+  // A thief, or a renewal that was interrupted, may have revoked it meanwhile.
+  for (const Instant deadline = client.deadline();;) {
+    const Capability present = WICK_TRY(present_capability(client.session, pass, root.object, deadline));
+    const Result<void> revoked = revoke_at_home(client.session, pass, present, deadline);
+    const Result<Capability> next = present_capability(client.session, pass, root.object, deadline);
+    if (revoked) return next;
+    if (revoked.error().code != Code::bad_capability || next == present) return fail(revoked.error());
+  }
 }
 
 }  // namespace
@@ -175,7 +185,7 @@ Result<void> user_add_command(Command& command) {
       WICK_TRY(admin.remove_account(wanted.name, true));
       return fail(Code::incomplete, "/users/" + wanted.name + " has just been replaced: try again");
     }
-    WICK_TRY(handout.finish(wanted.text_of(client, {now, passes->at(0), passes->at(1)})));
+    WICK_TRY(handout.finish(WICK_TRY(wanted.text_of(client, {now, passes->at(0), passes->at(1)}))));
     return wanted.report();
   });
 }
@@ -198,7 +208,7 @@ Result<void> user_renew_command(Command& command) {
         wanted.name, keep_jobs ? Admin::OldJobs::go_on : Admin::OldJobs::end, present.to_record));
     command.note_change("the old login has ended; give the command again for a new one");
     if (!keep_jobs) root = WICK_TRY(revoke_root(client, wanted.name, root));
-    WICK_TRY(handout.finish(wanted.text_of(client, {root, passes.at(0), passes.at(1)})));
+    WICK_TRY(handout.finish(WICK_TRY(wanted.text_of(client, {root, passes.at(0), passes.at(1)}))));
     return wanted.report();
   });
 }

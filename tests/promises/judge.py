@@ -33,6 +33,7 @@ ANY_CALL = {"ok", *FAILURES}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
         "duel": {"not_found", "exists", "stale", f"errno {errno.EPERM}"},
         "put": {"version_conflict", "exists"}, "stale_condition": {"version_conflict"},
+        "crossing": {"cross_grant"},
         **dict.fromkeys(["forbidden", "shut_out"], {"denied", "bad_capability", "not_found"}),
         "claim": {"exists", "stale"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
         "move_directory": {"not_found", "invalid"},

@@ -18,6 +18,8 @@ def users(events: list[Event]) -> Iterator[str]:
                 if look.get("ended") is False)
     yield from (f"an owner lost a file, or a right to it: {look}"
                 for look in only(events, "leaver", "custody") if look.get("intact") is False)
+    yield from (f"a file was moved out of a share: {call}" for call in only(events, "crossing")
+                if call["outcome"] == "ok")
     yield from (f"a version from before a restore still held: {call}"
                 for call in only(events, "stale_condition") if call["outcome"] == "ok")
     yield from (f"a job saw other than its own user's files: {job}" for job in only(events, "tenant")

@@ -148,13 +148,32 @@ def custody(log: Recorder, owner: Python, other: Python) -> Steps:
         forbidden("a revoked directory", "read", f"{noted}/f")
 
     def theft(top: str) -> None:
-        own = other.mkdir(f"{top}/own")
-        other.rename(f"{owner.restrict(f'{top}/d', 'rw')}/f", f"{own}/f")
+        own, share = other.mkdir(f"{top}/own"), owner.restrict(top, "rw")
+        with log.call("crossing"):
+            other.rename(f"{share}/d/f", f"{own}/f")
+        other.rename(f"{share}/d/f", f"{share}/own/f")
         forbidden("a file moved by rw", "revoke", f"{own}/f")
         other.read(f"{own}/f")
         owner.restore(f"{top}/d/f")
         owner.revoke(f"{top}/d/f")
         forbidden("a moved and revoked file", "read", f"{own}/f")
+
+    def outliving(top: str) -> None:
+        owner.mkdir(f"{top}/d/sub")
+        share = owner.restrict(f"{top}/d", "rw")
+        saved = other.save(f"{share}/sub/g", b"saved").capability
+        sub = other.lookup(f"{share}/sub").capability
+        other.link(f"{top}/short", sub)
+        ways = {"a noted file": saved, "a noted folder": f"{sub}/g", "a link": f"{top}/short/g",
+                "a share that was passed on": f"{other.restrict(sub, 'r')}/g"}
+        for target in [*ways.values()] * 3:
+            other.read(target)
+        owner.revoke(f"{top}/d")
+        for what, target in ways.items():
+            forbidden(f"{what} from a revoked share", "read", target)
+        forbidden("a folder from a revoked share", "unlink", f"{sub}/g")
+        with log.call("guarded") as event:
+            event["intact"] = owner.read(f"{top}/d/sub/g") == b"saved"
 
     def restoration(top: str) -> None:
         version = other.lookup(f"{top}/d/f").version
@@ -172,7 +191,7 @@ def custody(log: Recorder, owner: Python, other: Python) -> Steps:
         forbidden("a sealed copy of a revoked file", "read", f"{top}/sealed/f")
 
     while True:
-        way = random.choice([blind_rename, directory_rename, theft, restoration, sealing])
+        way = random.choice([blind_rename, directory_rename, theft, outliving, restoration, sealing])
         with log.call("custody", way=way.__name__) as event:
             owner.mkdir(f"{(top := new_folder())}/d", parents=True)
             owner.save(f"{top}/d/f", b"secret")

@@ -39,7 +39,11 @@ class Authors(MountTest):
         history = self.cluster.json("history", path)
         self.assertEqual([who(past) for past in history], made)
         self.assertEqual([who(past["ended_by"]) for past in history], [*made[1:], ("admin", "w1", None)])
-        self.assertEqual(self.cluster.json("history", "/frame", env=ada), history)
+        own = self.cluster.json("history", "/frame", env=ada)
+        # Hers have her login's grant.
+        for past in (*own, *history):
+            past["capability"] = past["capability"].split(":")[:2]
+        self.assertEqual(own, history)
         self.assertRegex(self.cluster.text("history", path),
                          rf"frame  by ada on w1  \(replaced \S+ by ada on p0 in job {job['id']}\)")
         self.assertEqual([(past.user, past.node, past.job) for past in self.w.history(path)], made)

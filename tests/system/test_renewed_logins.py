@@ -6,7 +6,7 @@ import tomllib
 from pathlib import Path
 from unittest import mock
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import ClusterTest, eventually
 
 import wick
 
@@ -65,7 +65,6 @@ class RenewedLogins(ClusterTest):
         self.assertIn(b"not been revoked", self.cluster.run("user", "renew", "ivy").stderr)
         self.cluster.run("ls", env=joe)
 
-    @known_bug("a capability that was noted below a revoked directory goes on working")
     def test_what_a_thief_has_noted_below_the_root_ends(self) -> None:
         _, leaked = self.add("kim")
         self.cluster.run("mkdir", "/shots", env=leaked)

@@ -63,7 +63,8 @@ class Users(ClusterTest):
         cluster.run("user", "remove", "mover")
         for command in (["ls"], ["cat", f"{noted}/plan"], ["rm", f"{noted}/plan"]):
             self.assertIn("has been removed", cluster.error(*command, env=mover))
-        self.assertEqual(cluster.text("cat", f"{noted}/plan"), "kept")
+        self.assertIn("revoked", cluster.error("cat", f"{noted}/plan"))
+        self.assertEqual(cluster.text("cat", "/archived/notes/plan"), "kept")
 
     def test_a_root_that_was_moved_is_revoked_too(self):
         cluster = self.cluster

@@ -79,6 +79,7 @@ Result<std::vector<Capability>> Admin::renew_account(std::string_view name, OldJ
                                                      const std::optional<proto::Root>& root) {
   proto::AccountRequest request = account_named(name);
   if (root) *request.mutable_root() = *root;
+  request.set_ends_grants(jobs == OldJobs::end);
   const proto::LocateStub locate(session_.kernel());
   auto passes = WICK_TRY(passes_of(WICK_TRY(locate.renew_account(pass_, request, {deadline()})), 2));
   const auto finish = [&]() -> Result<void> {

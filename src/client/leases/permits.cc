@@ -37,7 +37,8 @@ class LeasedPermits final : public Permits, public LeasedCache {
         kind_of(capability.object) != kind) {
       return fail(Code::bad_capability, "the capability is for another kind of object");
     }
-    WICK_TRY(judge(capability, deadline));
+    WICK_TRY(judge(to_judge(capability), deadline));
+    if (removed.has_ended(capability.grant)) return grant_has_ended();
     return require_rights(capability, needed);
   }
 
@@ -54,13 +55,14 @@ class LeasedPermits final : public Permits, public LeasedCache {
     if (!leases_.worth_taking()) return;
     for (const Capability& capability : capabilities) {
       if (session_.locator().group_at(capability.port) == group_of(capability.object) && !known(capability)) {
-        enqueue(capability, true);
+        enqueue(to_judge(capability), true);
       }
     }
   }
 
-  bool known(const Capability& capability) const override {
-    if (group_of(capability.object) >= kMostGroups) return false;
+  bool known(const Capability& shown) const override {
+    if (group_of(shown.object) >= kMostGroups || removed.has_ended(shown.grant)) return false;
+    const Capability capability = to_judge(shown);
     const auto [first, last] = groups_[group_of(capability.object)].valid.equal_range(capability.object);
     return std::any_of(first, last, [&](const auto& entry) {
       if (entry.second.capability.restricted(capability.rights) != capability) return false;
@@ -70,7 +72,7 @@ class LeasedPermits final : public Permits, public LeasedCache {
   }
 
   void remember(const Capability& capability) override {
-    if (known(capability)) return;
+    if (known(capability) || removed.has_ended(capability.grant)) return;
     OfGroup& group = groups_[group_of(capability.object)];
     const Instant now = session_.loop().now();
     if (group.valid.size() > kKeptThoughIdle && now >= group.next_sweep) {
@@ -115,6 +117,10 @@ class LeasedPermits final : public Permits, public LeasedCache {
     std::shared_ptr<Batch> gathering;
     std::vector<std::shared_ptr<Batch>> sent;
   };
+
+  Capability to_judge(const Capability& capability) const {
+    return capability.grant != GrantId::none && without_grant ? without_grant(capability) : capability;
+  }
 
   Result<void> judge(const Capability& capability, Instant deadline) {
     const GroupId group = group_of(capability.object);

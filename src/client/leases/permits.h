@@ -3,6 +3,7 @@
 // and `destroy` wait for that lease.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -33,9 +34,12 @@ class Permits {
   // Caches a verdict that the present lease covers.
   virtual void remember(const Capability& capability) = 0;
 
-  // This is used on servers. After a `check` has succeeded, it has every account that the object's group
-  // knows to be removed.
+  // On a server, after a `check` has succeeded, it has every account and grant that the object's group knows
+  // to have ended. Any other node hears of those that end while it has a lease.
   RemovedAccounts removed;
+  // Set on servers, so that one verdict does for all users. It gives a genuine capability's twin that has no
+  // grant, or else the capability itself.
+  std::function<Capability(const Capability&)> without_grant;
 };
 
 }  // namespace wick

@@ -1,9 +1,14 @@
-// The accounts that a node knows to have been removed. Their numbers are never used again, so the set only
-// grows, and what is learned from several groups can simply be joined.
+// The accounts that a node knows to have been removed, and the grants that it knows to have ended. Their
+// numbers are never used again, so the set only grows, and what is learned from several groups can simply be
+// joined.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <set>
+#include <utility>
+#include <vector>
 
 #include "protocol/cluster.h"
 
@@ -15,16 +20,35 @@ constexpr uint64_t revocation_mark(uint64_t account) { return sequence_of(~accou
 // This one does so for all later accounts. Any of those may have been made in a history that was given up.
 constexpr uint64_t loss_mark(uint64_t last_account) { return (uint64_t{1} << 39) + last_account; }
 
+// Just below that half are the marks of grants. This one ends 2^order numbers, and `first` is a multiple of
+// that.
+inline constexpr uint64_t kGrantCount = std::to_underlying(GrantId::ended) + 1;
+inline constexpr uint64_t kGrantMarks = loss_mark(0) - 2 * kGrantCount;
+constexpr uint64_t grant_mark(GrantId first, int order = 0) {
+  return kGrantMarks + ((kGrantCount + std::to_underlying(first)) >> order);
+}
+constexpr bool is_grant_mark(uint64_t mark) { return mark > kGrantMarks && mark < loss_mark(0); }
+constexpr bool mark_ends(uint64_t mark, GrantId grant) {
+  return grant != GrantId::none && is_grant_mark(mark) &&
+         mark == grant_mark(grant, std::countl_zero(mark - kGrantMarks) - std::countl_zero(kGrantCount));
+}
+
 class RemovedAccounts {
  public:
   void add(uint64_t account) {
     if (!accounts_.insert(account).second) return;
+    if (is_grant_mark(account) && account < grant_mark(GrantId::none)) ranges_of_grants_.push_back(account);
     uint64_t bits = account * 0x9e3779b97f4a7c15;
     bits = (bits ^ bits >> 31) * 0xbf58476d1ce4e5b9;
     digest_ ^= bits ^ bits >> 29;
   }
 
   bool contains(uint64_t account) const { return accounts_.contains(account); }
+  bool has_ended(GrantId grant) const {
+    if (grant == GrantId::none) return false;
+    return grant == GrantId::ended || contains(grant_mark(grant)) ||
+           std::ranges::any_of(ranges_of_grants_, [&](uint64_t mark) { return mark_ends(mark, grant); });
+  }
   // Whether a mark says that only the locate group can judge the account's passes.
   bool doubts(uint64_t account) const {
     const auto first_loss = accounts_.lower_bound(loss_mark(0));
@@ -36,7 +60,13 @@ class RemovedAccounts {
 
  private:
   std::set<uint64_t> accounts_;
+  std::vector<uint64_t> ranges_of_grants_;  // Each recovery leaves a few dozen.
   uint64_t digest_ = 0;
 };
+
+inline std::unexpected<Error> grant_has_ended() {
+  return fail(Code::bad_capability,
+              "the capability was got through a share or a login that has been revoked");
+}
 
 }  // namespace wick

@@ -66,10 +66,11 @@ std::optional<std::vector<Entry>> CachedDirectory::page(std::string_view after, 
 
 size_t CachedDirectory::size() const { return names_.size() + 1 + (mirror ? mirror->size() : 0); }
 
-CachedDirectories::CachedDirectories(size_t most_bytes, int64_t& gauge)
-    : most_names_(most_bytes / kBytesForEachName), gauge_(gauge) {}
+CachedDirectories::CachedDirectories(size_t most_bytes, int64_t& gauge, const RemovedAccounts& removed)
+    : most_names_(most_bytes / kBytesForEachName), gauge_(gauge), removed_(removed) {}
 
 CachedDirectory* CachedDirectories::find(const Capability& capability) {
+  if (removed_.has_ended(capability.grant)) return nullptr;
   const auto [first, last] = by_object_.equal_range(capability.object);
   for (auto each = first; each != last; ++each) {
     if (each->second->capability != capability) continue;

@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/leases/removed_accounts.h"
 #include "protocol/cluster.h"
 #include "wick/entry.h"
 #include "wick/time.h"
@@ -83,14 +84,16 @@ class CachedDirectory {
 
 class CachedDirectories {
  public:
-  CachedDirectories(size_t most_bytes, int64_t& gauge);
+  CachedDirectories(size_t most_bytes, int64_t& gauge, const RemovedAccounts& removed);
 
-  // Null unless exactly this capability has been accepted. The pointer lasts until the next change.
+  // Null unless exactly this capability has been accepted, and its grant has not ended. The pointer lasts
+  // until the next change.
   CachedDirectory* find(const Capability& capability);
 
   // Calls `change` on the capability's directory, made if need be, and then makes room.
   template <typename Change>
   void update(const Capability& capability, Change change) {
+    if (removed_.has_ended(capability.grant)) return;
     CachedDirectory& directory = find_or_add(capability);
     size_ -= directory.size();
     change(directory);
@@ -115,6 +118,7 @@ class CachedDirectories {
   size_t most_names_;
   size_t size_ = 0;
   int64_t& gauge_;  // The counter that reports the cache's size.
+  const RemovedAccounts& removed_;
 };
 
 }  // namespace wick

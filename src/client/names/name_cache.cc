@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "client/claims/claimant.h"
+#include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "client/names/leased_names.h"
 #include "client/names/name_calls.h"
@@ -54,7 +55,8 @@ LeasedNames::LeasedNames(Session& session)
       leases_(session.leases()),
       hits_(session.loop().counter("name_cache_hits_total")),
       misses_(session.loop().counter("name_cache_misses_total")),
-      directories_(session.options().name_cache_bytes, session.loop().counter("name_cache_names")),
+      directories_(session.options().name_cache_bytes, session.loop().counter("name_cache_names"),
+                   session.permits().removed),
       fetched_(session.loop()),
       releaser_(session.loop()) {
   leases_.add_cache(*this);

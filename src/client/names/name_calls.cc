@@ -116,6 +116,17 @@ Result<Page> fetch_page(const Client& client, const Capability& directory, std::
   return Page{WICK_TRY(entries_from(*reply.mutable_entries())), more};
 }
 
+Result<Capability> share(const Client& client, const Capability& capability, Rights keep,
+                         uint64_t for_account) {
+  proto::Restriction restriction;
+  restriction.set_keep(keep);
+  restriction.set_shares(true);
+  restriction.set_for_account(for_account);
+  const auto granted = WICK_TRY(call<proto::Granted>(client.session.kernel(), capability, kRestrictOperation,
+                                                     Resend::harmless, restriction, {client.deadline()}));
+  return Capability::from_wire(granted.capability());
+}
+
 Result<proto::DirectoryInfo> describe(const Client& client, const Capability& directory) {
   return proto::DirectoryStub(client.session.kernel())
       .describe(directory, {}, {.deadline = client.deadline()});

@@ -41,6 +41,10 @@ struct Page {
   bool more = false;
 };
 Result<Page> fetch_page(const Client& client, const Capability& directory, std::string_view after);
+// As `Names::share`. With an account, it is that one's root, and renewing the login ends the grant too.
+Result<Capability> share(const Client& client, const Capability& capability, Rights keep,
+                         uint64_t for_account);
+
 Result<proto::DirectoryInfo> describe(const Client& client, const Capability& directory);
 
 // Follows one or more names.

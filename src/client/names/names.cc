@@ -228,7 +228,7 @@ Result<Entry> Names::hard_link(const Target& from, uint64_t serial, const Target
 }
 
 Result<Capability> Names::share(const Capability& capability, Rights keep) {
-  return object::restrict(client_.session.kernel(), capability, keep, client_.deadline());
+  return name_calls::share(client_, capability, keep, 0);
 }
 
 Result<Capability> Names::revoke(const Target& target) {

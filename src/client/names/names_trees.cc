@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "client/names/name_calls.h"
@@ -13,6 +14,8 @@
 
 namespace wick {
 namespace {
+
+constexpr size_t kCopiedAtOnce = 32;
 
 bool is(const Error& error, Code code) { return error.code == code; }
 
@@ -112,7 +115,7 @@ NameChange copy_of(const Entry& entry) {
 class Sealer {
  public:
   Sealer(const Client& client, const Capability& copy)
-      : names_(client), walk_(client), stamps_(client), copy_(copy) {}
+      : client_(client), names_(client), walk_(client), stamps_(client), copy_(copy) {}
 
   Result<void> fill_and_seal(const Branch& source, const Capability& parent, const Entry& copy) {
     const int64_t time = WICK_TRY(stamps_.stamp(source.directory(), source.path()));
@@ -136,15 +139,31 @@ class Sealer {
     return first.empty() ? Result<void>() : fail(Code::version_conflict, first);
   }
 
+  // A link to it would end with its grant, and so leave a hole in a tree that must never change.
+  static bool needs_own_file(const Entry& entry, const Capability& into) {
+    return entry.kind == EntryKind::file && entry.capability.allows(kRead) &&
+           entry.capability.grant != GrantId::none && entry.capability.grant != into.grant;
+  }
+
+  Result<void> copy_file(const Entry& entry, const Capability& into) {
+    const Semaphore::Held turn = copying_.acquire();
+    const File original = entry.file();
+    const std::unique_ptr<Draft> draft = Files(client_).draft(&original);
+    WICK_TRY(names_.save({into, {entry.name}}, WICK_TRY(draft->upload()), copy_of(entry).options));
+    return {};
+  }
+
   Result<void> copy_page(const Branch& source, std::span<const Entry> page, const Capability& into) {
     // The copy may be within the tree, as may others.
     const auto wanted = [&](const Entry& entry) {
       return !is_scaffold(entry) && !entry.capability.same_object(copy_);
     };
     std::vector<NameChange> batch;
-    for (const Entry& entry : page) {
-      if (wanted(entry)) batch.push_back(copy_of(entry));
-    }
+    std::vector<const Entry*> files;
+    for (const Entry& entry : page | std::views::filter(wanted))
+      needs_own_file(entry, into) ? files.push_back(&entry) : batch.push_back(copy_of(entry));
+    WICK_TRY(parallel_for(client_.session.loop(), files.size(), kCopiedAtOnce,
+                          [&](size_t index) { return copy_file(*files[index], into); }));
     const std::vector<Entry> copies = WICK_TRY(names_.change(into, batch));
     const auto is_directory = [](const Entry& entry) { return entry.kind == EntryKind::directory; };
     return walk_.side_by_side(copies, is_directory, [&](const Entry& copy) -> Result<void> {
@@ -160,10 +179,12 @@ class Sealer {
     });
   }
 
+  Client client_;
   Names names_;
   TreeWalk walk_;
   TreeStamps stamps_;
   Capability copy_;
+  Semaphore copying_{client_.session.loop(), kCopiedAtOnce};
 };
 
 }  // namespace

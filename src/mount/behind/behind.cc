@@ -241,7 +241,7 @@ bool Behind::move_entry(const Place& from, const Place& to, bool may_replace) {
   const ClaimedRef target = tree_.claimed.find_open(directory_of(to));
   const Entry* found = source && target ? source->find(from.name) : nullptr;
   if (found == nullptr || source->capability.rights != target->capability.rights ||
-      drafts_.subject_at(to).queued)
+      source->capability.grant != target->capability.grant || drafts_.subject_at(to).queued)
     return false;
   const Entry* there = target->find(to.name);
   const bool is_directory = found->kind == EntryKind::directory;

@@ -198,6 +198,8 @@ InodeRef Inodes::find_or_add(const InodeRef& parent, const Entry& entry) {
   for (Inode* inode : values_at(parent->directory->children, entry.name) | std::views::reverse) {
     if (!same_version(*inode, entry)) continue;
     if (inode->directory && entry.version > inode->entry.version) inode->entry = entry;
+    // A link above it may have been replaced by one with another grant.
+    if (inode->directory && entry.version == inode->entry.version) inode->entry.capability = entry.capability;
     return inode->shared_from_this();
   }
   return add(parent, entry);

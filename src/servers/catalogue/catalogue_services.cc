@@ -7,6 +7,7 @@
 #include "servers/catalogue/placer.h"
 #include "servers/catalogue/third_copies.h"
 #include "servers/common/authors.h"
+#include "servers/common/callers.h"
 #include "servers/common/pass_check.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
@@ -63,7 +64,9 @@ Result<void> FileObjects::verify(Call& call) {
     WICK_TRY(call.server->verify(call.capability));
     return fail(Code::is_directory, "that is a directory, not a file");
   }
-  return Service::verify(call);
+  if (call.capability.port != group_.port()) return Service::verify(call);
+  call.generation = WICK_TRY(generation(call.object()));
+  return verify_capability(context_, call.capability, call.generation);
 }
 
 Result<proto::Info> FileObjects::info(Call& call) {
@@ -121,7 +124,7 @@ Result<proto::Nothing> FileObjects::hold(Call& /*call*/, const proto::HoldReques
     const Capability file = WICK_TRY(Capability::from_wire(request.capabilities(index)));
     const Result<proto::FileRecord> record = record_of(file.object);
     if (!record && record.error().code != Code::not_found) return fail(record.error());
-    if (record && record->orphaned_at() != 0 && mint().verify(file, record->generation()))
+    if (record && record->orphaned_at() != 0 && verify_capability(context_, file, record->generation()))
       orphans.push_back(file.object);
     if ((index + 1) % kHoldsPerTurn != 0) continue;
     WICK_TRY(reclaimer_.hold(std::exchange(orphans, {})));

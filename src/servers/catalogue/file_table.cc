@@ -11,6 +11,7 @@
 #include "servers/catalogue/recount.h"
 #include "servers/catalogue/salvage.h"
 #include "servers/common/authors.h"
+#include "servers/common/callers.h"
 #include "servers/common/first_generation.h"
 
 namespace wick::files {
@@ -120,6 +121,7 @@ Result<proto::FileRecord> record_at(View& view, const proto::FileAtGeneration& c
   proto::FileRecord record = WICK_TRY(read_record(view, command.file()));
   if (record.generation() != command.generation())
     return fail(Code::bad_capability, "the capability has been revoked");
+  if (has_ended(view, GrantId{command.grant()})) return grant_has_ended();
   return record;
 }
 

@@ -57,7 +57,7 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
 
  private:
   // A removal or a renewal waits for the changes that were admitted before it. Any other call's answer is
-  // withheld if its login has ended meanwhile.
+  // withheld if its login or its grant has ended meanwhile.
   Result<Message> serve(Call& call, const Server::Proceed& proceed) {
     const uint64_t account = WICK_TRY(admit_caller(context_, call));
     const Capability pass = call.pass.value_or(call.capability);
@@ -67,6 +67,7 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
         call.reuse = Request::Reuse::no;
       Result<Message> reply = proceed(call);
       WICK_TRY(require_not_removed(context_, account));
+      if (removed_.has_ended(call.capability.grant)) return grant_has_ended();
       if (removed_.doubts(sequence_of(pass.object)) && is_refused(context_, pass))
         return fail(Code::bad_capability, "the login is not valid: it has been replaced");
       return reply;
@@ -154,7 +155,26 @@ bool is_refused(const ServerContext& context, const Capability& pass) {
   return !admitted && admitted.error().code == Code::bad_capability;
 }
 
+bool has_ended(const ServerContext& context, GrantId grant) {
+  return context.session.permits().removed.has_ended(grant);
+}
+
+bool has_ended(View& view, GrantId grant) {
+  return grant == GrantId::ended || (grant != GrantId::none && view.get(key_of(grant_mark(grant))));
+}
+
+Result<void> verify_capability(const ServerContext& context, const Capability& capability,
+                               uint64_t generation) {
+  WICK_TRY(context.keys.mint().verify(capability, generation, capability.grant));
+  if (has_ended(context, capability.grant)) return grant_has_ended();
+  return {};
+}
+
 std::unique_ptr<Hosted> host_removals(ServerContext& context) {
+  // Nearly every file is of generation 0.
+  context.session.permits().without_grant = [mint = context.keys.mint()](const Capability& shown) {
+    return mint.verify(shown, 0, shown.grant) ? mint.make(shown.port, shown.object, 0, shown.rights) : shown;
+  };
   auto server = std::make_unique<RemovalsServer>();
   for (GroupId group = kRunGroup; group < kMostGroups; ++group)
     server->groups.emplace_back(context, context.replicas.group(group));

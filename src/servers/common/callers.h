@@ -17,6 +17,14 @@ Result<void> require_not_removed(const ServerContext& context, uint64_t account)
 // Whether a pass that was once admitted has been revoked, replaced or ended by a rekey. It blocks likewise.
 bool is_refused(const ServerContext& context, const Capability& pass);
 
+// By what any group on this server knows. A group that has been told of an end tells its caches.
+bool has_ended(const ServerContext& context, GrantId grant);
+// For a command, which must go by what its own group has stored. A grant that the register lost is not found.
+bool has_ended(View& view, GrantId grant);
+// For a file or directory of that generation.
+Result<void> verify_capability(const ServerContext& context, const Capability& capability,
+                               uint64_t generation);
+
 // Has every group but `locate`, whose calls all take a pass as their capability, admit its callers.
 std::unique_ptr<Hosted> host_removals(ServerContext& context);
 

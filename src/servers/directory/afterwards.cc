@@ -15,7 +15,7 @@ void add_afterwards(NameGroup& names, const Call& call, const proto::ChangeOrigi
   const auto reply = names.group().query([&](View& view) -> Result<proto::FetchReply> {
     // The read would wait for such a change, and that may be waiting for the caller's mount to end this one.
     if (names.group().leases().has_unsettled_changes()) return fail(Code::busy);
-    LeasedRead read(names, view);
+    LeasedRead read(names, view, call);
     const LeasedRead::Opened directory = WICK_TRY(read.open(call.capability));
     if (!read.is_claimed(directory)) WICK_TRY(read.add_part(directory, {}));
     if (group_of(made.object) == names.id()) {

@@ -36,7 +36,8 @@ Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const st
   if (entry.home() && found.directory().parent() != directory) return AuditReply::WRONG_PARENT;
   if (found.unreferenced()) return AuditReply::UNREFERENCED;
   if (found.size() != entry.size()) return AuditReply::WRONG_SIZE;
-  if (found.generation() != entry.generation()) return AuditReply::REVOKED;
+  if (found.generation() != entry.generation() || has_ended(names.context(), GrantId{entry.grant()}))
+    return AuditReply::REVOKED;
   if (kind_of(entry) != EntryKind::file || entry.size() == 0) return AuditReply::SOUND;
   const CopiesLeft copies = WICK_TRY(names.catalogue().check_copies(entry.object()));
   if (copies == CopiesLeft::none) return AuditReply::NO_COPY;

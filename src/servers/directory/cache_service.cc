@@ -152,7 +152,7 @@ Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequ
   if (request.has_mirrored_at()) names_.group().leases().wait_for_foretold_change(request.lease());
   return names_.read(
       [&](View& view) -> Result<proto::FetchReply> {
-        LeasedRead read(names_, view);
+        LeasedRead read(names_, view, call);
         const LeasedRead::Opened directory = WICK_TRY(read.open(call.capability));
         WICK_TRY(add_asked(read, directory, request));
         if (!request.unless_hot())
@@ -167,7 +167,7 @@ Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequ
             .wants_only_names = request.has_mirrored_at() && !request.name().empty() && !request.lists()});
 }
 
-Result<proto::PathsReply> CacheService::fetch_paths(Call& /*call*/, const proto::PathsRequest& request) {
+Result<proto::PathsReply> CacheService::fetch_paths(Call& call, const proto::PathsRequest& request) {
   ++fetches_;
   std::deque<Visit> visits = WICK_TRY(visits_of(request));
   proto::PathsReply reply;
@@ -175,7 +175,7 @@ Result<proto::PathsReply> CacheService::fetch_paths(Call& /*call*/, const proto:
     if (!reply.parts().empty()) names_.loop().yield();
     proto::FetchReply& part = *reply.add_parts();
     part = WICK_TRY(names_.group().query([&](View& view) -> Result<proto::FetchReply> {
-      LeasedRead read(names_, view);
+      LeasedRead read(names_, view, call);
       for (; !visits.empty() && read.cost() < kMostEntries; visits.pop_front()) {
         // An error can be ignored: the cache meets it again when it needs the name.
         std::ignore = pay_visit(read, visits.front(), visits);
@@ -208,7 +208,7 @@ Result<proto::AwaitReply> CacheService::await_output(Call& call, const proto::Aw
   proto::AwaitReply reply;
   std::vector<uint64_t> intents;
   WICK_TRY(names_.group().read([&](View& view) -> Result<void> {
-    WICK_TRY(LeasedRead(names_, view).open(call.capability));
+    WICK_TRY(LeasedRead(names_, view, call).open(call.capability));
     for (const stored::Claim* claim : names_.claims().in_directory(call.object(), request.name())) {
       if (was_written_under(*claim, request.waiter().locks())) intents.push_back(claim->id());
     }

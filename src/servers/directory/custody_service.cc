@@ -4,6 +4,7 @@
 #include "servers/common/pass_check.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/sharing.h"
 
 namespace wick::directory {
 namespace {
@@ -19,6 +20,12 @@ Plan giving_generation(uint64_t directory, const std::string& name, const stored
   *step.mutable_put()->mutable_entry() = entry;
   step.mutable_put()->mutable_entry()->set_generation(generation);
   return plan;
+}
+
+// A link to a directory stays a share of it.
+Result<GrantId> grant_of_own(NameGroup& names, const stored::Entry& entry, uint64_t generation) {
+  if (kind_of(entry) != EntryKind::directory) return GrantId::none;
+  return grant_for_share(names, GrantId::none, anchor_at(entry.object(), generation));
 }
 
 proto::Granted granted(const Capability& capability) {
@@ -55,13 +62,16 @@ Result<proto::Granted> CustodyService::revive(Call& call, const proto::DeadEntry
   return names_.persist([&]() -> Result<proto::Granted> {
     const proto::Inspection found = WICK_TRY(names_.inspect(request.directory(), request.name()));
     if (!found.has_entry()) return no_such_name(request.name());
-    const stored::Entry& entry = found.entry();
+    stored::Entry entry = found.entry();
     if (entry.object() != request.object())
       return fail(Code::version_conflict, quoted_name(request.name()) + " has just been replaced: try again");
     const uint64_t generation = WICK_TRY(inspect_own(entry.object())).generation();
-    proto::Granted reply = granted(names_.keys().make(entry.object(), generation,
-                                                      shown_rights(found.directory(), entry), GrantId::none));
-    if (generation == entry.generation()) return reply;
+    const bool has_lost_grant = has_ended(names_.context(), GrantId{entry.grant()});
+    if (has_lost_grant)
+      entry.set_grant(std::to_underlying(WICK_TRY(grant_of_own(names_, entry, generation))));
+    proto::Granted reply = granted(names_.keys().make(
+        entry.object(), generation, shown_rights(found.directory(), entry), GrantId{entry.grant()}));
+    if (generation == entry.generation() && !has_lost_grant) return reply;
     if (found.directory().sealed()) {
       return fail(Code::denied,
                   "a sealed directory never changes; recover the capability that `wick cap show` prints");
@@ -78,7 +88,7 @@ Result<proto::Nothing> CustodyService::revoke_at_home(Call& call, const proto::H
     return fail(Code::invalid, "that is not a directory with a home");
   return names_.persist([&]() -> Result<proto::Nothing> {
     const proto::Inspection found = WICK_TRY(inspect_own(directory.object));
-    WICK_TRY(names_.keys().mint().verify(directory, found.generation()));
+    WICK_TRY(names_.verify(directory, found.generation()));
     proto::InspectRequest search;
     search.set_object(found.directory().parent());
     search.set_home_of(directory.object);
@@ -96,7 +106,8 @@ Result<proto::Nothing> CustodyService::revoke_at_home(Call& call, const proto::H
     revoke.set_skipped(skipped);
     revoke.mutable_revoke();
     plan.reply.emplace();
-    return coordinator_.carry_out<proto::Nothing>(std::move(plan), call, {});
+    WICK_TRY(carry_out_revocation(names_, coordinator_, std::move(plan), call, {}));
+    return proto::Nothing();
   });
 }
 

@@ -23,7 +23,8 @@ namespace directory {
 namespace {
 
 struct HostedGroup {
-  HostedGroup(ServerContext& context, Catalogue& catalogue, GroupId id) : names(context, catalogue, id) {
+  HostedGroup(ServerContext& context, Catalogue& catalogue, Grants& grants, GroupId id)
+      : names(context, catalogue, grants, id) {
     Group& group = names.group();
     group.add_machine(MachineId::directory, machine, schema_of<stored::DirectoryCommand>);
     group.add_service(service);
@@ -65,6 +66,9 @@ struct HostedGroup {
 };
 
 struct DirectoryServer : Hosted {
+  explicit DirectoryServer(const ServerContext& context) : grants(context) {}
+
+  Grants grants;
   std::deque<HostedGroup> groups;
 };
 
@@ -72,9 +76,9 @@ struct DirectoryServer : Hosted {
 }  // namespace directory
 
 std::unique_ptr<Hosted> host_directories(ServerContext& context, Catalogue& catalogue) {
-  auto server = std::make_unique<directory::DirectoryServer>();
+  auto server = std::make_unique<directory::DirectoryServer>(context);
   for (GroupId id = kFirstNameGroup; id < kMostGroups; ++id)
-    server->groups.emplace_back(context, catalogue, id);
+    server->groups.emplace_back(context, catalogue, server->grants, id);
   return server;
 }
 

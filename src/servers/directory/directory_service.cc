@@ -4,6 +4,7 @@
 #include "client/names/instance_fences.h"
 #include "protocol/claim_limits.h"
 #include "protocol/clock_forecast.h"
+#include "protocol/frozen.h"
 #include "protocol/gates.h"
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
@@ -19,7 +20,9 @@
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/sharing.h"
 #include "servers/directory/sweeper.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 namespace {
@@ -39,6 +42,7 @@ constexpr RequestLimits kRequestLimits{.bytes = 8 << 20, .fields = 2 * kMaxPathD
 Plan whole_directory_plan(const Call& call) {
   Plan plan;
   plan.add(call.object()).set_generation(call.generation);
+  plan.steps.back().set_grant(std::to_underlying(call.capability.grant));
   plan.reply.emplace();
   return plan;
 }
@@ -49,9 +53,14 @@ void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_
     spares.Add(keys.make(object, generation, parent.rights, parent.grant).wire());
 }
 
+// They get another reply to the same request.
+void forbid_reuse_for_old_clients(View& view, const Capability& start, const stored::Entry& entry) {
+  if (start.grant == GrantId::none && entry.grant() != 0) view.forbid_reuse();
+}
+
 // It asks the directory's group only if that has skipped numbers.
 Result<uint64_t> generation_of(NameGroup& names, const Capability& directory, uint64_t claimant) {
-  if (names.keys().mint().verify(directory, 0)) return 0;
+  if (names.verify(directory, 0)) return 0;
   return WICK_TRY(names.inspect(directory, 0, {}, claimant)).generation();
 }
 
@@ -93,8 +102,10 @@ Result<void> DirectoryService::verify(Call& call) {
   return {};
 }
 
-Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& start,
+Result<proto::LookupReply> DirectoryService::walk(View& view, const Call& call,
                                                   const proto::LookupRequest& request) {
+  const Capability& start = call.capability;
+  const Viewer viewer(names_, call);
   stored::Directory directory = WICK_TRY(open_directory(view, names_, start));
   if (request.saver() != 0) {
     WICK_TRY(require_rights(start, kRead));
@@ -116,17 +127,22 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
                               request.claimant());
     }
     if (!entry) return no_such_name(name);
+    forbid_reuse_for_old_clients(view, start, *entry);
     if (walked == request.names_size() || kind_of(*entry) != EntryKind::directory ||
         group_of(entry->object()) != names_.id()) {
       proto::LookupReply reply;
       reply.set_walked(walked);
-      export_entry(names_.keys(), directory, current.rights, name, *entry, *reply.mutable_entry());
+      if (!viewer.show(current, directory, name, *entry, *reply.mutable_entry())) return held_up();
       if (!marks_on(view, current.object, directory, name).marks().empty())
         reply.mutable_entry()->set_outdated(true);
       if (request.wants_bytes())
         reply.set_bytes(std::string(fresh_bytes(names_, view, current.object, reply.entry())));
       return reply;
     }
+    const std::optional<GrantId> grant = viewer.grant_of(current, *entry);
+    if (!grant) return held_up();
+    if (has_ended(names_.context(), *grant)) return grant_has_ended();
+    current.grant = *grant;
     current.object = entry->object();
     current.rights &= shown_rights(directory, *entry);
     directory = WICK_TRY(load_directory(view, current.object, entry->generation()));
@@ -139,7 +155,7 @@ Result<proto::LookupReply> DirectoryService::lookup(Call& call, const proto::Loo
   if (static_cast<size_t>(request.names_size()) > kMaxPathDepth) {
     return fail(Code::name_too_long, "the path has too many names");
   }
-  return names_.read([&](View& view) { return walk(view, call.capability, request); }, request.claimant());
+  return names_.read([&](View& view) { return walk(view, call, request); }, request.claimant());
 }
 
 Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& call,
@@ -148,13 +164,17 @@ Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& cal
                                                      std::vector<stored::Entry>* stored_entries) {
   proto::ListReply reply;
   size_t bytes = 0;
+  const Viewer viewer(names_, call);
+  bool has_grants = true;
   const auto add = [&](std::string_view name, const stored::Entry& entry) {
-    export_entry(names_.keys(), directory, call.capability.rights, name, entry, *reply.add_entries());
+    has_grants &= viewer.show(call.capability, directory, name, entry, *reply.add_entries());
+    forbid_reuse_for_old_clients(view, call.capability, entry);
     if (stored_entries != nullptr) stored_entries->push_back(entry);
     bytes += name.size() + entry.content().size();
     return reply.entries_size() < kPageEntries && bytes < kPageBytes;
   };
   reply.set_more(!WICK_TRY(scan_entries(view, call.object(), directory, after, add, &names_.cuts().gaps)));
+  if (!has_grants) return held_up();
   return reply;
 }
 
@@ -247,6 +267,8 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
     WICK_TRY(require_not_removed(names_.context(), request.origin().account()));
     Planner planner(names_, placement_, call, request.origin().claimant());
     Plan plan = WICK_TRY((planner.again(std::exchange(again, true)).*make_plan)(request));
+    if constexpr (std::is_same_v<Request, proto::RevokeEntryRequest>)
+      return carry_out_revocation(names_, coordinator_, std::move(plan), call, request.origin());
     if (!plan.surprises_caller) return coordinator_.carry_out<Reply>(std::move(plan), call, request.origin());
     proto::ChangeOrigin uninformed = request.origin();
     uninformed.clear_changer();
@@ -322,13 +344,17 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
     view.observe({.object = call.object(), .claimed_by = mark_of(claimant)});
     const stored::Claim* claim = names_.claims().on_directory(call.object());
     proto::ClaimedDirectory reply;
+    const Viewer viewer(names_, call);
+    bool has_grants = true;
     const auto add = [&](std::string_view name, const stored::Entry& entry) {
-      export_entry(names_.keys(), directory, call.capability.rights, name, entry, *reply.add_entries());
+      has_grants &= viewer.show(call.capability, directory, name, entry, *reply.add_entries());
       return std::cmp_less_equal(reply.entries_size(), kMostClaimedEntries);
     };
     if (claim == nullptr || claim->id() != id ||
         !WICK_TRY(scan_entries(view, call.object(), directory, {}, add)))
       return fail(Code::exists, "others are using the directory");
+    if (!has_grants) return held_up();
+    WICK_TRY(names_.verify(call.capability, call.generation));
     reply.set_listed(true);
     reply.set_occupied(std::ranges::any_of(names_.claims().in_directory(call.object(), kOccupancyName),
                                            [&](const auto* other) { return other->claimant() != claimant; }));
@@ -356,18 +382,34 @@ Result<proto::Granted> DirectoryService::revoke_entry(Call& call, const proto::R
   return plan_and_commit<proto::Granted>(call, request, &Planner::revoke_entry);
 }
 
+Result<proto::Granted> DirectoryService::restrict(Call& call, const proto::Restriction& restriction) {
+  if (restriction.shares()) {
+    proto::Anchor directory = anchor_at(call.object(), call.generation);
+    // A snapshot cannot be revoked, so a share of one ends with those of its live directory.
+    if (is_frozen(call.object())) {
+      const uint64_t live = live_number(call.object());
+      directory = anchor_at(live, WICK_TRY(names_.inspect(live)).directory().generation());
+    }
+    directory.set_account(restriction.for_account());
+    call.capability.grant = WICK_TRY(grant_for_share(names_, call.capability.grant, directory));
+  }
+  return Service::restrict(call, restriction);
+}
+
 Result<proto::Granted> DirectoryService::revoke(Call& call) {
-  const uint64_t skipped = WICK_TRY(skipped_numbers(names_.group()));
+  Plan plan = whole_directory_plan(call);
+  stored::Step& step = plan.steps.back();
+  step.set_skipped(WICK_TRY(skipped_numbers(names_.group())));
+  step.mutable_revoke();
+  const GrantId grant = WICK_TRY(grant_after_revoking(names_, call.capability.grant, step));
+  step.set_grant(std::to_underlying(grant));
   proto::Granted granted;
   granted.set_capability(names_.keys()
-                             .make(call.object(), next_generation(call.generation, skipped),
-                                   call.capability.rights, call.capability.grant)
+                             .make(call.object(), next_generation(call.generation, step.skipped()),
+                                   call.capability.rights, grant)
                              .wire());
-  Plan plan = whole_directory_plan(call);
-  plan.steps.back().set_skipped(skipped);
-  plan.steps.back().mutable_revoke();
   plan.reply = granted.SerializeAsString();
-  return names_.persist([&] { return coordinator_.carry_out<proto::Granted>(plan, call, {}); });
+  return names_.persist([&] { return carry_out_revocation(names_, coordinator_, plan, call, {}); });
 }
 
 Result<proto::Nothing> DirectoryService::destroy(Call& call) {

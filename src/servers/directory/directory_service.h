@@ -16,6 +16,7 @@ class DirectoryService : public proto::DirectoryService {
   Result<void> verify(Call& call) override;
 
   Result<proto::Info> info(Call& call) override;
+  Result<proto::Granted> restrict(Call& call, const proto::Restriction& restriction) override;
   Result<proto::Granted> revoke(Call& call) override;
   Result<proto::Nothing> destroy(Call& call) override;
 
@@ -39,7 +40,7 @@ class DirectoryService : public proto::DirectoryService {
   // Also appends the entries as they are stored, unless `stored_entries` is null.
   Result<proto::ListReply> read_page(View& view, const Call& call, const stored::Directory& directory,
                                      std::string_view after, std::vector<stored::Entry>* stored_entries);
-  Result<proto::LookupReply> walk(View& view, const Capability& start, const proto::LookupRequest& request);
+  Result<proto::LookupReply> walk(View& view, const Call& call, const proto::LookupRequest& request);
 
   template <typename Reply, typename Request>
   Result<Reply> plan_and_commit(Call& call, const Request& request,

@@ -71,7 +71,7 @@ std::string_view fresh_bytes(NameGroup& names, View& view, uint64_t directory,
   if (!file || !file->allows(kRead) || group_of(file->object) != names.id()) return {};
   view.observe({file->object});
   const Result<uint64_t> generation = names.catalogue().generation(view, file->object);
-  if (!generation || !names.keys().mint().verify(*file, *generation)) return {};
+  if (!generation || !names.verify(*file, *generation)) return {};
   view.forbid_reuse();
   return output.bytes;
 }

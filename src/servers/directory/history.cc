@@ -5,6 +5,7 @@
 #include "servers/common/authors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 namespace {
@@ -40,6 +41,7 @@ class HistoryReader {
     for (const auto& [key, past] : page) show(key, past, *reply_.add_versions());
     if (request_.with_events()) WICK_TRY(follow_moves(page));
     if (request_.with_authors()) WICK_TRY(add_authors(page));
+    if (!has_grants_) return held_up();
     return std::move(reply_);
   }
 
@@ -55,17 +57,18 @@ class HistoryReader {
     return {};
   }
 
-  void show_entry(std::string_view name, const stored::Entry& entry, Version& version) const {
-    export_entry(names_.keys(), directory_, call_.capability.rights, name, entry, *version.mutable_entry());
+  void show_entry(std::string_view name, const stored::Entry& entry, Version& version) {
+    has_grants_ &= viewer_.show(call_.capability, directory_, name, entry, *version.mutable_entry());
   }
 
-  void show(std::string_view key, const PastEntry& past, Version& version) const {
+  void show(std::string_view key, const PastEntry& past, Version& version) {
     show_entry(key::name_in_history(key), past.has_entry() ? past.entry() : attributes_of(key, past),
                version);
     if (!past.has_entry()) {
       version.mutable_entry()->set_kind(past.former().kind());
       version.mutable_entry()->set_capability(Capability().wire());
     }
+    withhold_if_taken_away(call_, past, *version.mutable_entry());
     version.set_ended(past.wall_time());
     // Log time stands still while the group is down, and a wall clock may have been set back.
     version.set_age(
@@ -135,6 +138,8 @@ class HistoryReader {
   NameGroup& names_;
   const Call& call_;
   const proto::HistoryRequest& request_;
+  Viewer viewer_{names_, call_};
+  bool has_grants_ = true;
   stored::Directory directory_;
   Duration log_time_{};
   std::optional<stored::Entry> present_;
@@ -147,6 +152,21 @@ Result<stored::Directory> open_history(View& view, const Call& call, std::string
   stored::Directory directory = WICK_TRY(load_directory(view, call.object(), call.generation));
   if (name.empty() ? !directory.held().empty() : is_held(directory, name)) return held_up();
   return directory;
+}
+
+bool is_taken_away(const Call& call, const PastEntry& past, const proto::ChangeOrigin& origin) {
+  const std::optional<proto::Author> caller = author_of(call, origin);
+  if (!is_link_to_directory(past.entry()) || !past.has_ended_by() || !caller) return false;
+  const uint64_t remover = past.ended_by().account();
+  return caller->account() != remover && caller->account() != kFounderAccount &&
+         (remover == kFounderAccount || !call.capability.allows(kOwn));
+}
+
+void withhold_if_taken_away(const Call& call, const PastEntry& past, proto::NameEntry& shown) {
+  if (!is_taken_away(call, past)) return;
+  Capability dead = Capability::from_wire(shown.capability()).value();
+  dead.check = {};
+  shown.set_capability(dead.wire());
 }
 
 bool is_followed(View& view, std::string_view key, GroupId group, const PastEntry& past) {
@@ -169,7 +189,7 @@ bool is_followed(View& view, std::string_view key, GroupId group, const PastEntr
 
 Result<proto::HistoryReply> read_history(NameGroup& names, const Call& call,
                                          const proto::HistoryRequest& request) {
-  return HistoryReader(names, call, request).read();
+  return names.persist([&] { return HistoryReader(names, call, request).read(); });
 }
 
 }  // namespace wick::directory

@@ -9,6 +9,11 @@ namespace wick::directory {
 // is.
 Result<stored::Directory> open_history(View& view, const Call& call, std::string_view name);
 
+// Whether it is a link to a directory that somebody with more authority has removed or replaced. The caller
+// may then neither restore it nor see its capability.
+bool is_taken_away(const Call& call, const stored::PastEntry& past, const proto::ChangeOrigin& origin = {});
+void withhold_if_taken_away(const Call& call, const stored::PastEntry& past, proto::NameEntry& shown);
+
 // Whether the record at `key` is of a file or symlink that was renamed within its directory, and whose name
 // has had another since. That is how Blender and many editors save, so it counts as an earlier version of the
 // name. No other event shows or restores its entry, which may have gone out of the reader's reach.

@@ -55,27 +55,30 @@ Result<const Listing*> LeasedRead::page(const Opened& directory, const std::stri
   const auto& [capability, record] = directory;
   limit = std::min(limit, kMostEntries);
   view_.observe({capability.object});
-  if (const Listing* kept = names_.listings().find(capability, after, limit)) {
+  const auto viewer = std::to_underlying(viewer_.kind());
+  if (const Listing* kept = names_.listings().find(capability, after, limit, viewer)) {
     cost_ += kept->count / kKeptEntriesForTheCostOfOne;
     return kept;
   }
   Listing listing;
   proto::FetchedDirectory one;
+  bool has_grants = true;
   const auto add = [&](std::string_view name, const stored::Entry& entry) {
     one.Clear();
-    export_entry(names_.keys(), record, capability.rights, name, entry, *one.add_entries());
+    has_grants &= viewer_.show(capability, record, name, entry, *one.add_entries());
     one.AppendToString(&listing.entries);
     if (kind_of(entry) == EntryKind::directory && entry.home() && group_of(entry.object()) == names_.id()) {
-      listing.subdirectories.push_back(
-          capability_of(names_.keys(), entry, capability.rights & shown_rights(record, entry)));
+      listing.subdirectories.push_back(capability_of(
+          names_.keys(), entry, capability.rights & shown_rights(record, entry), capability.grant));
     }
     return ++listing.count < limit && listing.entries.size() < kPageBytes;
   };
   if (!WICK_TRY(scan_entries(view_, capability.object, record, after, add, &names_.cuts().gaps)))
     listing.through = one.entries(0).name();
   cost_ += listing.count;
+  if (!has_grants) return held_up();
   names_.loop().counter("directory_entries_listed_total") += static_cast<int64_t>(listing.count);
-  return &names_.listings().keep(capability, after, limit, std::move(listing), view_.time());
+  return &names_.listings().keep(capability, after, limit, std::move(listing), view_.time(), viewer);
 }
 
 // Serialised messages merge when they are joined.
@@ -84,8 +87,9 @@ Result<const Listing*> LeasedRead::add_whole(const Opened& directory, size_t lim
   if (record.entries() >= std::min(limit, kMostEntries) || !record.held().empty() || is_hot(directory) ||
       is_claimed(directory))
     return nullptr;
-  const Listing* listing = WICK_TRY(page(directory, {}, kMostEntries));
-  if (listing->through) return nullptr;
+  // With no name held, a page can lack only the grant of a link, which is not worth waiting for.
+  const Listing* listing = page(directory, {}, kMostEntries).value_or(nullptr);
+  if (listing == nullptr || listing->through) return nullptr;
   proto::FetchedDirectory head = head_of(directory);
   head.mutable_page();
   reply_.add_directories(head.SerializeAsString() + listing->entries);
@@ -105,7 +109,7 @@ Result<proto::FetchedDirectory> LeasedRead::answer(const Opened& directory,
     WICK_TRY(check_name(name));
     cost_ += kCostOfALookup;
     if (const auto entry = WICK_TRY(get_entry(view_, capability.object, record, name))) {
-      export_entry(names_.keys(), record, capability.rights, name, *entry, *head.add_found());
+      if (!viewer_.show(capability, record, name, *entry, *head.add_found())) return held_up();
     } else {
       head.add_absent(name.data(), name.size());
     }
@@ -220,7 +224,7 @@ Result<bool> LeasedRead::add_for_mirror(const Opened& directory, std::span<const
   for (const std::string& name : changed.value_or(std::set<std::string>())) {
     cost_ += kCostOfALookup;
     if (const auto entry = get_record<stored::Entry>(view_, key::entry(capability.object, name))) {
-      export_entry(names_.keys(), record, capability.rights, name, *entry, *changes.add_changed());
+      if (!viewer_.show(capability, record, name, *entry, *changes.add_changed())) return held_up();
     } else {
       changes.add_removed(name);
     }
@@ -244,7 +248,7 @@ Result<bool> LeasedRead::add_for_mirror(const Opened& directory, std::span<const
 }
 
 Result<void> LeasedRead::add_verdict(const Capability& file) {
-  WICK_TRY(names_.keys().mint().verify(file, WICK_TRY(names_.catalogue().generation(view_, file.object))));
+  WICK_TRY(names_.verify(file, WICK_TRY(names_.catalogue().generation(view_, file.object))));
   WICK_TRY(require_rights(file, kRead));
   objects_.push_back(file.object);
   reply_.set_valid_file(file.wire());
@@ -261,7 +265,9 @@ Result<std::optional<Capability>> LeasedRead::subdirectory(const Opened& directo
   const auto entry = WICK_TRY(get_entry(view_, capability.object, record, name));
   if (!entry || kind_of(*entry) != EntryKind::directory || group_of(entry->object()) != names_.id())
     return std::nullopt;
-  return capability_of(names_.keys(), *entry, capability.rights & shown_rights(record, *entry));
+  const std::optional<GrantId> grant = viewer_.grant_of(capability, *entry);
+  if (!grant || (*grant != GrantId::none && viewer_.kind() != Viewer::Kind::present)) return std::nullopt;
+  return capability_of(names_.keys(), *entry, capability.rights & shown_rights(record, *entry), *grant);
 }
 
 proto::FetchReply LeasedRead::finish(const proto::LeaseRequest& lease) {

@@ -7,6 +7,7 @@
 
 #include "protocol/directory_cache.pb.h"
 #include "servers/directory/name_group.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 
@@ -31,7 +32,8 @@ class LeasedRead {
     bool wants_outputs = false;
   };
 
-  LeasedRead(NameGroup& names, View& view) : names_(names), view_(view) {}
+  LeasedRead(NameGroup& names, View& view, const Call& call)
+      : names_(names), view_(view), viewer_(names, call) {}
 
   Result<Opened> open(const Capability& capability);
   // Whether a claim hides any of its names.
@@ -75,6 +77,7 @@ class LeasedRead {
 
   NameGroup& names_;
   View& view_;
+  Viewer viewer_;
   // A claim's holder must be asked each time, so an answer that shows claimed names is not leased.
   bool shows_claimed_names_ = false;
   proto::FetchReply reply_;

@@ -26,17 +26,19 @@ struct Listing {
 
 class Listings {
  public:
-  // A page that starts after the name, and has no more entries than the limit.
-  const Listing* find(const Capability& directory, const std::string& after, size_t limit) const;
+  // A page that starts after the name, and has no more entries than the limit. Viewers of different
+  // kinds share none.
+  const Listing* find(const Capability& directory, const std::string& after, size_t limit,
+                      uint8_t viewer = 0) const;
   // The result lasts until the next change to this object.
   const Listing& keep(const Capability& directory, const std::string& after, size_t limit, Listing&& listing,
-                      Duration log_time);
+                      Duration log_time, uint8_t viewer = 0);
   // With no name, all of the directory's pages.
   void forget(uint64_t directory, std::string_view name);
   void clear();
 
  private:
-  using Key = std::tuple<uint64_t, std::string, Rights, size_t>;
+  using Key = std::tuple<uint64_t, std::string, Rights, GrantId, uint8_t, size_t>;
 
   static constexpr size_t kMostBytes = 16 << 20;
   // This is limited because each change to a name checks all the kept pages of its directory.

@@ -39,7 +39,7 @@ Result<FileToPutBack> describe(View& view, const ClusterKeys& keys, const MovedF
   const auto past = get_record<stored::PastEntry>(view, history_key(moved));
   if (!past) return fail(Code::not_found);
   proto::NameEntry wire;
-  export_entry(keys, {}, kAllRights, moved.name(), past->entry(), wire);
+  export_entry(keys, {}, kAllRights, GrantId{past->entry().grant()}, moved.name(), past->entry(), wire);
   const uint64_t generation =
       find_directory(view, moved.directory()).value_or(stored::Directory()).generation();
   FileToPutBack file{
@@ -50,7 +50,8 @@ Result<FileToPutBack> describe(View& view, const ClusterKeys& keys, const MovedF
     file.way_back.folders.push_back({folder.name(), folder.mode()});
   // The mover has chosen that way, so it gives no more rights than a rename would.
   if (file.entry.kind == EntryKind::file)
-    file.elsewhere = capability_of(keys, past->entry(), static_cast<Rights>(moved.rights()));
+    file.elsewhere =
+        capability_of(keys, past->entry(), static_cast<Rights>(moved.rights()), GrantId{moved.grant()});
   if ((moved.rights() & kRead) == 0) file.way_back = {};
   return file;
 }

@@ -175,7 +175,7 @@ Result<proto::Inspection> NameGroup::inspect(const Capability& capability, Right
   }
   proto::Inspection found = WICK_TRY(inspect(capability.object, name, claimant));
   if (!found.exists()) return fail(Code::not_found, "the capability's object does not exist any more");
-  WICK_TRY(keys().mint().verify(capability, found.generation()));
+  WICK_TRY(verify(capability, found.generation()));
   if (kind == ObjectKind::file && !name.empty()) {
     return fail(Code::not_directory, "the capability is not for a directory");
   }

@@ -5,8 +5,10 @@
 #include <functional>
 #include <utility>
 
+#include "servers/common/callers.h"
 #include "servers/common/catalogue.h"
 #include "servers/common/context.h"
+#include "servers/common/grants.h"
 #include "servers/common/growth.h"
 #include "servers/common/silence.h"
 #include "servers/directory/claims/claim_watch.h"
@@ -28,9 +30,10 @@ inline constexpr Duration kPeerTimeout = 2s;
 
 class NameGroup {
  public:
-  NameGroup(ServerContext& context, Catalogue& catalogue, GroupId id)
+  NameGroup(ServerContext& context, Catalogue& catalogue, Grants& grants, GroupId id)
       : context_(context),
         catalogue_(catalogue),
+        grants_(grants),
         group_(context.replicas.group(id)),
         released_(context.loop()) {}
 
@@ -39,6 +42,7 @@ class NameGroup {
   ServerContext& context() const { return context_; }
   const ClusterKeys& keys() const { return context_.keys; }
   Catalogue& catalogue() const { return catalogue_; }
+  Grants& grants() const { return grants_; }
   Listings& listings() { return listings_; }
   Loop& loop() const { return context_.loop(); }
   ClaimTable& claims() { return claims_; }
@@ -49,6 +53,11 @@ class NameGroup {
   Searches& searches() { return searches_; }
   // For the machine: the hard links that the present command has moved or ended, in order.
   std::vector<stored::Link>& link_changes() { return link_changes_; }
+
+  // For a file or directory of that generation. Its grant must not have ended.
+  Result<void> verify(const Capability& capability, uint64_t generation) const {
+    return verify_capability(context_, capability, generation);
+  }
 
   // Repeats `attempt` while it gives `busy` because of a held name or a stale plan. After a second it gives
   // up, and the caller's kernel, which knows the deadline, tries again.
@@ -153,6 +162,7 @@ class NameGroup {
 
   ServerContext& context_;
   Catalogue& catalogue_;
+  Grants& grants_;
   Group& group_;
   Listings listings_;
   Signal released_;

@@ -12,6 +12,7 @@
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
+#include "servers/directory/viewer.h"
 #include "wick/names.h"
 
 namespace wick::directory {
@@ -98,14 +99,14 @@ Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   for (const NameEdit& one : request.edits()) names_.courtesies().wait_for(call_.object(), one.name());
   if (request.edits_size() > 1) WICK_TRY(inspect_removed_directories(request));
   size_t bulk_used = 0;
-  for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, bulk_used));
+  for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, request.origin(), bulk_used));
   link_saves(request);
   for (const auto& [step, link] : restored_links_) WICK_TRY(rejoin(step, link));
   WICK_TRY(admit_saves(request));
   WICK_TRY(claim_remote_files());
   if (request.edits_size() > 1) WICK_TRY(merge_directory_steps());
   WICK_TRY(plan_settling(names_, request, plan_));
-  return std::move(plan_);
+  return finish();
 }
 
 // Merges the steps on one directory. Several names in a batch can lead to it, and a second step would wait
@@ -134,7 +135,7 @@ Result<void> Planner::merge_directory_steps() {
   return {};
 }
 
-Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
+Result<void> Planner::edit(const NameEdit& edit, const proto::ChangeOrigin& origin, size_t& bulk_used) {
   if (adds_state(edit)) WICK_TRY(names_.group().require_room());
   switch (edit.action_case()) {
     case NameEdit::kMkdir:
@@ -146,7 +147,7 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
     case NameEdit::kUnlink:
       return unlink(edit);
     case NameEdit::kRestore:
-      return restore(edit);
+      return restore(edit, origin);
     case NameEdit::kSeal:
       return seal(edit);
     case NameEdit::kSymlink: {
@@ -288,13 +289,14 @@ Result<void> Planner::link(const NameEdit& edit) {
   const bool is_file = wick::kind_of(capability.object) == ObjectKind::file;
   // Claiming the file checks the generation, so one that was never revoked needs no call of its own.
   const GroupId group = group_of(capability.object);
-  if (!is_file || group >= kMostGroups ||
-      names_.keys().make(capability.object, 0, capability.rights, GrantId::none) != capability) {
+  if (!is_file || group >= kMostGroups || capability.port != names_.keys().group_key(group).port ||
+      !names_.verify(capability, 0)) {
     const proto::Inspection found = WICK_TRY(names_.inspect(capability, 0));
     entry.set_generation(found.generation());
     entry.set_sealed(found.directory().sealed());
   }
   entry.set_kind(static_cast<uint32_t>(is_file ? EntryKind::file : EntryKind::directory));
+  entry.set_grant(std::to_underlying(WICK_TRY(grant_to_store(capability.grant, entry))));
   if (is_file) claim_file();
   return {};
 }
@@ -355,6 +357,7 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
   plan_.steps.back().set_planned(entry.version());
   Step& step = plan_.add(entry.object());
   step.set_generation(entry.generation());
+  step.set_grant(entry.grant());
   step.set_set_time(edit.modified());
   return {};
 }
@@ -421,11 +424,12 @@ Result<void> Planner::unlink(const NameEdit& edit) {
     stored::MovedFile& moved = *step.mutable_remove()->mutable_moved();
     *moved.mutable_way_back() = edit.way_back();
     moved.set_rights(call_.capability.rights);
+    moved.set_grant(std::to_underlying(WICK_TRY(grant_through(names_, call_.capability.grant, entry))));
   }
   return {};
 }
 
-Result<void> Planner::restore(const NameEdit& edit) {
+Result<void> Planner::restore(const NameEdit& edit, const proto::ChangeOrigin& origin) {
   const std::string key = key::history(call_.object(), edit.name(), edit.restore());
   const auto past = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::PastEntry> {
     auto found = get_record<stored::PastEntry>(view, key);
@@ -440,6 +444,10 @@ Result<void> Planner::restore(const NameEdit& edit) {
     return fail(Code::not_found, "the history of " + quoted_name(edit.name()) + " has no such version");
   }));
   const stored::Entry& entry = past.entry();
+  if (has_ended(names_.context(), GrantId{entry.grant()})) return grant_has_ended();
+  if (is_taken_away(call_, past, origin))
+    return fail(Code::denied,
+                "somebody else has taken the link " + quoted_name(edit.name()) + " away; ask them for it");
   if (entry.home()) {
     const proto::Inspection found = WICK_TRY(names_.inspect(entry.object(), {}, claimant_));
     if (found.exists() && past.narrowed()) return take_back(edit, entry, found);

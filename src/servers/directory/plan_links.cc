@@ -1,6 +1,7 @@
 // Plans that give a file more names.
 #include <map>
 
+#include "protocol/crossing.h"
 #include "servers/directory/link_sets.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
@@ -30,6 +31,7 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   if (!found.has_entry() || source.serial() != request.from_serial())
     return no_such_name(request.from_name());
   if (kind_of(source) == EntryKind::directory) return fail(Code::denied, "a directory has no hard links");
+  WICK_TRY(check_crossing(from, call_.capability, 0));
 
   Step first = renewal_of(from.object, request.from_name(), source);
   first.set_generation(found.generation());
@@ -58,7 +60,7 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
     plan_.steps.push_back(std::move(joining));
   }
   plan_.steps.push_back(std::move(first));
-  return std::move(plan_);
+  return finish();
 }
 
 // A job that links a file before it has been committed sends both names as saves, in one batch.

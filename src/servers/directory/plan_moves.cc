@@ -1,9 +1,13 @@
 // Plans for the calls that name a second directory or object: rename, taking a moved directory back, and
 // revoking through an entry.
+#include "protocol/crossing.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/authors.h"
 #include "servers/directory/handovers.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/sharing.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 namespace {
@@ -44,6 +48,8 @@ Result<void> keep_still(NameGroup& names, uint64_t directory, const std::string&
 Result<stored::Entry> with_authority_of(NameGroup& names, stored::Entry home, const stored::Entry& link,
                                         uint64_t claimant) {
   if (WICK_TRY(names.inspect(link.object(), {}, claimant)).generation() != link.generation()) return home;
+  if (link.grant() != 0)
+    return fail(Code::cross_grant, "a link that was got through a share cannot take the place of its home");
   const bool works = home.generation() == link.generation();
   home.set_dropped_rights(works ? home.dropped_rights() & link.dropped_rights() : link.dropped_rights());
   home.set_generation(link.generation());
@@ -68,6 +74,10 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   if (kind_of(source.entry()) == EntryKind::symlink && from.object != call_.object() && !from.allows(kRead)) {
     return fail(Code::denied, "moving a symlink out of a directory needs `r` on it as well as `w`");
   }
+  if (from.object != call_.object()) {
+    const uint64_t mover = author_of(call_, request.origin()).value_or(proto::Author()).account();
+    WICK_TRY(check_crossing(from, call_.capability, mover));
+  }
   const proto::Inspection old = WICK_TRY(look(request.name()));
   stored::Entry entry = source.entry();
   if (from.object != call_.object()) restrict_entry(entry, from.rights);
@@ -75,7 +85,8 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   const bool conflicts = request.has_if_version() && request.if_version() != old.entry().version();
   if (from.object == call_.object() && request.from_name() == request.name() && !conflicts) {
     proto::Changed unchanged;
-    export_entry(names_.keys(), source.directory(), call_.capability.rights, request.name(), entry,
+    export_entry(names_.keys(), source.directory(), call_.capability.rights,
+                 WICK_TRY(grant_through(names_, call_.capability.grant, entry)), request.name(), entry,
                  *unchanged.add_entries());
     if (!call_.capability.allows(kRead)) conceal(*unchanged.mutable_entries(0));
     plan_.reply = unchanged.SerializeAsString();
@@ -129,6 +140,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   const size_t arriving = plan_.steps.size() - 1;
   Step& leaving =
       add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version());
+  leaving.set_grant(std::to_underlying(from.grant));
   leaving.mutable_remove()->set_moves(!narrows && !onto_own_home);
   leaving.mutable_remove()->set_narrows(narrows);
   leaving.mutable_remove()->set_renamed(onto_own_home);
@@ -145,7 +157,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     plan_.add(entry.object()).set_reparent(call_.object());
     plan_.move = {entry.object(), call_.object()};
   }
-  return std::move(plan_);
+  return finish();
 }
 
 // If the restored entry has the owner's rights it becomes the home again, and the mover's becomes a link. Any
@@ -196,20 +208,26 @@ Result<Plan> Planner::revoke_entry(const proto::RevokeEntryRequest& request) {
     return fail(Code::denied, "revoking needs the right `o`");
   }
 
-  const uint64_t revoked = entry.generation();
-  const uint64_t skipped = WICK_TRY(skipped_numbers(names_.group()));
-  entry.set_generation(next_generation(revoked, skipped));
+  const GrantId shown = WICK_TRY(grant_through(names_, call_.capability.grant, entry));
+  if (has_ended(names_.context(), shown)) return grant_has_ended();
+
+  Step revoke;
+  revoke.set_object(entry.object());
+  revoke.set_generation(entry.generation());
+  revoke.set_skipped(WICK_TRY(skipped_numbers(names_.group())));
+  revoke.mutable_revoke();
+  const GrantId grant = WICK_TRY(grant_after_revoking(names_, shown, revoke));
+  revoke.set_grant(std::to_underlying(grant));
+  entry.set_grant(std::to_underlying(WICK_TRY(grant_after_revoking(names_, GrantId{entry.grant()}, revoke))));
+  entry.set_generation(next_generation(revoke.generation(), revoke.skipped()));
   Step& update = add_name_step(plan_, call_.object(), found.generation(), request.name(), entry.version());
   update.mutable_put()->set_amends(true);
   update.mutable_put()->set_revokes(true);
   *update.mutable_put()->mutable_entry() = entry;
-  Step& revoke = plan_.add(entry.object());
-  revoke.set_generation(revoked);
-  revoke.set_skipped(skipped);
-  revoke.mutable_revoke();
+  plan_.steps.push_back(std::move(revoke));
 
   proto::Granted granted;
-  granted.set_capability(capability_of(names_.keys(), entry, call_.capability.rights).wire());
+  granted.set_capability(capability_of(names_.keys(), entry, call_.capability.rights, grant).wire());
   plan_.reply = granted.SerializeAsString();
   return std::move(plan_);
 }

@@ -43,7 +43,7 @@ class Planner {
     bool is_whole = false;  // As in `Step::Remove`.
   };
 
-  Result<void> edit(const proto::NameEdit& edit, size_t& bulk_used);
+  Result<void> edit(const proto::NameEdit& edit, const proto::ChangeOrigin& origin, size_t& bulk_used);
   stored::Step& add_step(const proto::NameEdit& edit);
   stored::Step::Put& add_put(const proto::NameEdit& edit, EntryKind kind);
   // For an entry that the caller has not supplied, and so may not be allowed to see.
@@ -65,12 +65,17 @@ class Planner {
   Result<void> set_attributes(const proto::NameEdit& edit);
   Result<void> inspect_removed_directories(const proto::ChangeRequest& request);
   Result<void> unlink(const proto::NameEdit& edit);
-  Result<void> restore(const proto::NameEdit& edit);
+  Result<void> restore(const proto::NameEdit& edit, const proto::ChangeOrigin& origin);
   // Restores the home entry of a directory that a restricted holder has moved away.
   Result<void> take_back(const proto::NameEdit& edit, stored::Entry entry, const proto::Inspection& moved);
   Result<void> seal(const proto::NameEdit& edit);
   // Adds the step that goes with the loss of a directory's home entry.
   Result<Floor> retire(const stored::Entry& home, bool even_sealed_tree);
+
+  // For the entry of a capability that is being linked.
+  Result<GrantId> grant_to_store(GrantId linked, const stored::Entry& entry);
+  // Gives the steps their grants, and hands the plan over.
+  Result<Plan> finish();
 
   Result<proto::Inspection> look(std::string_view name);
   Result<stored::Entry> existing(std::string_view name);

@@ -62,14 +62,13 @@ Result<stored::Directory> open_directory(View& view, const NameGroup& names, con
   if (wick::kind_of(object) != ObjectKind::directory) {
     // The capability is verified first, so that only a genuine one learns that it is of the wrong kind.
     const bool is_file = wick::kind_of(object) == ObjectKind::file;
-    WICK_TRY(
-        keys.mint().verify(capability, is_file ? names.catalogue().generation(view, object).value_or(0) : 0));
+    WICK_TRY(names.verify(capability, is_file ? names.catalogue().generation(view, object).value_or(0) : 0));
     return fail(Code::not_directory, "the capability is not for a directory");
   }
   auto directory = WICK_TRY(load_directory(view, object));
-  if (may_be_unsealed && directory.has_as_of() && !keys.mint().verify(capability, directory.generation()))
+  if (may_be_unsealed && directory.has_as_of() && !names.verify(capability, directory.generation()))
     directory = WICK_TRY(load_frozen(view, object, FrozenForm::unsealed));
-  if (const auto verdict = keys.mint().verify(capability, directory.generation()); !verdict) {
+  if (const auto verdict = names.verify(capability, directory.generation()); !verdict) {
     // A refusal reveals a revocation, so it too must wait for the caches.
     view.observe({object});
     return fail(verdict.error());
@@ -83,7 +82,7 @@ Result<stored::Directory> open_even_if_removed(View& view, const NameGroup& name
                        wick::kind_of(capability.object) == ObjectKind::directory;
   const auto directory = is_here ? find_directory(view, capability.object) : std::nullopt;
   if (!directory || !directory->removed()) return open_directory(view, names, capability);
-  WICK_TRY(names.keys().mint().verify(capability, directory->generation()));
+  WICK_TRY(names.verify(capability, directory->generation()));
   return *directory;
 }
 
@@ -129,13 +128,13 @@ void restrict_entry(stored::Entry& entry, Rights keep) {
   if (kind_of(entry) != EntryKind::symlink) entry.set_dropped_rights(kAllRights & ~(rights_of(entry) & keep));
 }
 
-void export_entry(const ClusterKeys& keys, const stored::Directory& directory, Rights rights,
+void export_entry(const ClusterKeys& keys, const stored::Directory& directory, Rights rights, GrantId grant,
                   std::string_view name, const stored::Entry& entry, proto::NameEntry& out) {
   const EntryKind kind = kind_of(entry);
   rights &= shown_rights(directory, entry);
   if (kind != EntryKind::symlink) {
-    const Capability capability =
-        kind == EntryKind::other ? foreign_capability(entry, rights) : capability_of(keys, entry, rights);
+    const Capability capability = kind == EntryKind::other ? foreign_capability(entry, rights)
+                                                           : capability_of(keys, entry, rights, grant);
     out.set_capability(capability.wire());
   }
   // A file's description has hashes of its bytes, so it is for readers only.

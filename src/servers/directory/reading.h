@@ -54,10 +54,17 @@ Result<bool> scan_entries(View& view, uint64_t object, const stored::Directory& 
 
 inline EntryKind kind_of(const stored::Entry& entry) { return static_cast<EntryKind>(entry.kind()); }
 inline Rights rights_of(const stored::Entry& entry) { return kAllRights & ~entry.dropped_rights(); }
-// Of a file's or directory's entry.
-inline Capability capability_of(const ClusterKeys& keys, const stored::Entry& entry,
-                                Rights keep = kAllRights) {
-  return keys.make(entry.object(), entry.generation(), rights_of(entry) & keep, GrantId::none);
+inline bool is_link_to_directory(const stored::Entry& entry) {
+  return kind_of(entry) == EntryKind::directory && !entry.home();
+}
+// Of a file's or directory's entry. viewer.h says which grant a caller gets.
+inline Capability capability_of(const ClusterKeys& keys, const stored::Entry& entry, Rights keep,
+                                GrantId grant) {
+  return keys.make(entry.object(), entry.generation(), rights_of(entry) & keep, grant);
+}
+// For the servers' own use.
+inline Capability capability_of(const ClusterKeys& keys, const stored::Entry& entry) {
+  return capability_of(keys, entry, kAllRights, GrantId::none);
 }
 
 // What the entry gives to a capability that has every right on the directory.
@@ -68,8 +75,9 @@ inline Rights shown_rights(const stored::Directory& directory, const stored::Ent
 // Leaves it with only the rights that are also in `keep`.
 void restrict_entry(stored::Entry& entry, Rights keep);
 
-// The entry as it is shown to a capability with `rights` for the directory. Never blocks.
-void export_entry(const ClusterKeys& keys, const stored::Directory& directory, Rights rights,
+// The entry as it is shown to a capability with `rights` for the directory, and with the grant that
+// viewer.h gives it. Never blocks.
+void export_entry(const ClusterKeys& keys, const stored::Directory& directory, Rights rights, GrantId grant,
                   std::string_view name, const stored::Entry& entry, proto::NameEntry& out);
 // Leaves only what a change tells a caller who may not look the name up: its version and kind.
 void conceal(proto::NameEntry& entry);

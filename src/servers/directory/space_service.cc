@@ -43,7 +43,7 @@ Result<proto::KeptPage> SpaceService::list_kept(Call& call, const proto::KeptReq
           kept.set_file(entry.object());
           kept.set_size(entry.size());
         } else {
-          kept.set_directory(capability_of(names_.keys(), entry, kRead).wire());
+          kept.set_directory(capability_of(names_.keys(), entry, kRead, call.capability.grant).wire());
         }
       }
       if (++keys == kKeysInAPage) page.set_after(std::string(key.substr(prefix.size())));

@@ -194,6 +194,7 @@ Result<void> Steps::check_empty(const Step& step, const Subject& subject) {
 
 Result<void> Steps::check(const Step& step, const Subject& subject) {
   const stored::Directory& directory = subject.directory;
+  if (has_ended(transaction_, GrantId{step.grant()})) return grant_has_ended();
   if (is_held(directory, {})) return held_up();
   WICK_TRY(check_claims(step));
   if (step.has_revive() && !directory.removed()) {

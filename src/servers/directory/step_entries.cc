@@ -10,6 +10,7 @@
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 namespace {
@@ -32,6 +33,12 @@ int64_t time_after_put(const ClaimTable::Claims& on_name, int64_t before, int64_
   if (claim == on_name.end()) return now;
   if (sets_time_when_granted(**claim)) return before;
   return before > now ? now : std::max(std::min(changed, now), before + 1);
+}
+
+// If the name has become a link since the plan was made, the reply has a dead capability.
+GrantId shown_grant(const Step& step, const stored::Entry& entry) {
+  return evident_grant(GrantId{step.grant()}, entry)
+      .value_or(step.shown_grant() != 0 ? GrantId{step.shown_grant()} : GrantId::ended);
 }
 
 // Whether the name goes on standing for the same thing.
@@ -137,7 +144,8 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   note_floor(directory, put);
   entry.set_version(directory.version());
   if (step.has_shown_rights()) {
-    export_entry(names_.keys(), directory, step.shown_rights(), step.name(), entry, *reply_.add_entries());
+    export_entry(names_.keys(), directory, step.shown_rights(), shown_grant(step, entry), step.name(), entry,
+                 *reply_.add_entries());
     if (step.conceals()) conceal(*reply_.mutable_entries()->rbegin());
   }
   if (put.unfinished()) {
@@ -186,13 +194,15 @@ Result<void> Steps::put_superseded(Step step, Subject& subject) {
 }
 
 Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
-  export_entry(names_.keys(), {}, step.shown_rights(), step.name(), entry, *reply_.add_entries());
+  export_entry(names_.keys(), {}, step.shown_rights(), shown_grant(step, entry), step.name(), entry,
+               *reply_.add_entries());
   if (has_claim(step, step.claim().id(), stored::Claim::PENDING_VERSION))
     drop_pending(names_, transaction_, names_.claims().find(step.claim().id())->pending());
   Step later = step;
   later.clear_claim();
   later.clear_recalled_through();
   later.clear_shown_rights();
+  later.clear_grant();  // What has been saved stays.
   later.mutable_put()->clear_source();
   later.mutable_put()->clear_needs_claim();
   later.mutable_put()->clear_tells_of_rivals();

@@ -74,6 +74,7 @@ Result<void> Steps::create(const Step& step) {
 }
 
 Result<void> Steps::revoke_file(const Step& step) {
+  if (has_ended(transaction_, GrantId{step.grant()})) return grant_has_ended();
   transaction_.observe({step.object()});
   if (WICK_TRY(names_.catalogue().generation(transaction_, step.object())) != step.generation()) {
     return fail(Code::bad_capability, "the file's capability has been revoked");

@@ -251,7 +251,10 @@ Result<proto::Account> TableService::remove_account(Call& call, const proto::Acc
 Result<proto::Account> TableService::renew_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
   WICK_TRY(check_root(request.root()));
-  mark_as_revoked(WICK_TRY(group_.query([&](View& view) { return account_number(view, request.name()); })));
+  const uint64_t number =
+      WICK_TRY(group_.query([&](View& view) { return account_number(view, request.name()); }));
+  mark_as_revoked(number);
+  if (request.ends_grants()) WICK_TRY(grants_.end_logins_of(number));
   Command command;
   command.mutable_renew_account()->set_name(request.name());
   if (request.has_root()) *command.mutable_renew_account()->mutable_root() = request.root();
@@ -293,7 +296,7 @@ Result<void> TableService::shut_out_removed() {
   for (uint64_t last = kFounderAccount - 1;; context_.loop().yield()) {
     const Page page =
         WICK_TRY(group_.query([&](View& view) -> Result<Page> { return removed_after(view, last); }));
-    if (!page) return {};
+    if (!page) return grants_.tell_of_all_ended();
     if (!page->empty()) WICK_TRY(shut_out(context_, *page));
   }
 }

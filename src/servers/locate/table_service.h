@@ -4,6 +4,7 @@
 #include "protocol/locate.wick.h"
 #include "servers/common/context.h"
 #include "servers/locate/finishing_instances.h"
+#include "servers/locate/grant_service.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -18,7 +19,8 @@ class TableService final : public proto::LocateService {
   // The leader's duty: tells the other groups of removed accounts and revokes their roots, even if whoever
   // removed them has gone.
   void spread_removals();
-  // Blocks until every group knows the removed accounts and the servers that have left.
+  // Blocks until every group knows the removed accounts, the grants that have ended, and the servers that
+  // have left.
   Result<void> tell_groups_of_removals();
 
  private:
@@ -73,6 +75,7 @@ class TableService final : public proto::LocateService {
   uint64_t removals_ = 0;
   Signal removed_{context_.loop()};
   Semaphore revoking_{context_.loop(), 1};
+  GrantService grants_{context_, [this] { spread_soon(); }};
 };
 
 }  // namespace wick::locate

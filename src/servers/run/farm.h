@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "servers/common/grants.h"
 #include "servers/run/attempts.h"
 #include "servers/run/membership.h"
 #include "servers/run/propagator.h"
@@ -36,6 +37,7 @@ class Farm {
   SpawnedFences spawned;
   Membership membership;
   Steering steering;
+  Grants grants{context};
 
  private:
   // Returns their passes.

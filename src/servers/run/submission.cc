@@ -9,6 +9,7 @@
 #include "protocol/job_pass.h"
 #include "servers/common/first_generation.h"
 #include "servers/common/shared_settings.h"
+#include "servers/run/job_root.h"
 #include "servers/run/shares.h"
 #include "servers/run/warmth.h"
 
@@ -154,6 +155,9 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   if (call.pass && kind_of(call.pass->object) == ObjectKind::file_pass &&
       call.pass->wire() == process.file_pass())
     process.set_file_pass(job_pass(farm.context.keys, *call.pass).wire());
+  const Capability root = WICK_TRY(Capability::from_wire(process.root()));
+  process.set_root(
+      WICK_TRY(root_for_job(farm.context, farm.grants, root, sequence_of(call.object()))).wire());
   const bool has_frames = !submission.frames().empty();
   farm.journal.budget().wait();
   const size_t tasks = std::max<size_t>(

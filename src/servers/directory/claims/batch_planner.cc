@@ -87,12 +87,13 @@ class BatchPlanner {
   Result<Call> call_for(const BatchRequest::Part& part) {
     Call call;
     call.from = call_.from;
+    call.pass = call_.pass;
     call.capability = WICK_TRY(Capability::from_wire(part.directory()));
     call.message.bulk = call_.message.bulk.slice(bulk_used_, part.bulk_size());
     bulk_used_ += call.message.bulk.size();
     if (made_.contains(call.object())) {
       call.generation = made_.at(call.object()).generation;
-      WICK_TRY(names_.keys().mint().verify(call.capability, call.generation));
+      WICK_TRY(names_.verify(call.capability, call.generation));
     } else if (group_of(call.object()) != names_.id()) {
       call.generation = WICK_TRY(prepare_for_other_group(call.capability, part));
     } else {
@@ -117,6 +118,7 @@ class BatchPlanner {
       stored::Step& step = times_.emplace_back();
       step.set_object(call.object());
       step.set_generation(call.generation);
+      step.set_grant(std::to_underlying(call.capability.grant));
       step.set_set_time(part.modified());
     }
     return {};
@@ -146,6 +148,7 @@ class BatchPlanner {
     step.set_name(home.name());
     step.set_if_version(0);
     step.set_shown_rights(call.capability.rights);
+    step.set_grant(std::to_underlying(call.capability.grant));
     step.mutable_put()->set_mode(home.mode());
     step.mutable_put()->set_changed(home.changed());
     stored::Entry& entry = *step.mutable_put()->mutable_entry();

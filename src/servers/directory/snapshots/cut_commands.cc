@@ -92,7 +92,7 @@ class CutMachine {
     return {};
   }
 
-  Result<std::string> name(uint64_t root, const CutCommand::Naming& naming) {
+  Result<std::string> name(uint64_t root, const CutCommand::Naming& naming, GrantId grant) {
     WICK_TRY(check_room_on_shelf(transaction_, root, naming.name()));
     std::optional<Cut> cut = find_cut(transaction_, naming.point());
     if (!cut || cut->root() != root || !cut->name().empty()) return held_up();
@@ -116,7 +116,7 @@ class CutMachine {
       schedule->set_last(cut->wall_time());
       transaction_.put(key::schedule(root), schedule->SerializeAsString());
     }
-    return describe_snapshot(transaction_, names_.keys(), naming.name(), entry).SerializeAsString();
+    return describe_snapshot(transaction_, names_.keys(), naming.name(), entry, grant).SerializeAsString();
   }
 
   Result<void> remove(uint64_t root, const std::string& name) {
@@ -179,6 +179,7 @@ class CutMachine {
 
 Result<std::string> apply_cut_command(NameGroup& names, Transaction& transaction, const CutCommand& command,
                                       uint32_t format) {
+  if (has_ended(transaction, GrantId{command.grant()})) return grant_has_ended();
   if (command.has_generation())
     WICK_TRY(load_directory(transaction, command.directory(), command.generation()));
   CutMachine machine(names, transaction, format);
@@ -199,7 +200,7 @@ Result<std::string> apply_cut_command(NameGroup& names, Transaction& transaction
       WICK_TRY(machine.renew(command.renew()));
       break;
     case CutCommand::kName:
-      return machine.name(command.directory(), command.name());
+      return machine.name(command.directory(), command.name(), GrantId{command.grant()});
     case CutCommand::kRemove:
       WICK_TRY(machine.remove(command.directory(), command.remove()));
       break;
@@ -254,9 +255,9 @@ Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_vie
 }
 
 proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,
-                                      const stored::Entry& entry) {
+                                      const stored::Entry& entry, GrantId grant) {
   proto::SnapshotInfo info;
-  export_entry(keys, {}, kRead, name, entry, *info.mutable_entry());
+  export_entry(keys, {}, kRead, grant, name, entry, *info.mutable_entry());
   *info.mutable_by() = entry.by();
   info.set_scheduled(cut_in_slot(view, slot_of(entry.object())).value().scheduled());
   return info;

@@ -22,6 +22,6 @@ Result<stored::Entry> find_snapshot(View& view, uint64_t directory, std::string_
 // Whether the directory can get a snapshot of this name.
 Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name);
 proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,
-                                      const stored::Entry& entry);
+                                      const stored::Entry& entry, GrantId grant);
 
 }  // namespace wick::directory

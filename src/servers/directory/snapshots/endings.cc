@@ -3,9 +3,11 @@
 #include "protocol/gates.h"
 #include "servers/common/shared_settings.h"
 #include "servers/directory/entries.h"
+#include "servers/directory/history.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/versions.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 namespace {
@@ -30,8 +32,10 @@ void show_event(const stored::PastEntry& past, proto::Endings::Ending& ending) {
 
 }  // namespace
 
-Result<proto::Endings> list_endings(NameGroup& names, const Capability& capability,
+Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
                                     const proto::EndingsRequest& request) {
+  const Capability& capability = call.capability;
+  const Viewer viewer(names, call);
   const std::string prefix = key::history_of(capability.object, {});
   const int64_t now = names.loop().wall_time();
   const Duration retention = std::min(known_settings(names.context()).retention, Duration(now));
@@ -44,6 +48,7 @@ Result<proto::Endings> list_endings(NameGroup& names, const Capability& capabili
                              ? std::max(now - retention.count(), events_since(view, now))
                              : now);
     int keys = 0;
+    bool has_grants = true;
     const auto add = [&](std::string_view key, std::string_view value) {
       const auto past = parse_record<stored::PastEntry>(value);
       const std::string_view name = key::name_in_history(key);
@@ -53,15 +58,19 @@ Result<proto::Endings> list_endings(NameGroup& names, const Capability& capabili
         proto::Endings::Ending& ending = *page.add_endings();
         ending.set_ended(past.wall_time());
         ending.mutable_entry()->set_name(std::string(name));
-        past.has_entry() ? export_entry(names.keys(), directory, capability.rights, name, past.entry(),
-                                        *ending.mutable_entry())
-                         : show_event(past, ending);
+        if (past.has_entry()) {
+          has_grants &= viewer.show(capability, directory, name, past.entry(), *ending.mutable_entry());
+          withhold_if_taken_away(call, past, *ending.mutable_entry());
+        } else {
+          show_event(past, ending);
+        }
       }
       if (++keys == kKeysInAPage) page.set_after(std::string(key.substr(prefix.size())));
       return keys < kKeysInAPage;
     };
     view.scan(prefix + request.after() + (request.after().empty() ? "" : std::string(1, '\0')),
               prefix_end(prefix), add);
+    if (!has_grants) return held_up();
     return page;
   });
 }

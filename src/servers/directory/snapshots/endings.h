@@ -7,7 +7,6 @@
 namespace wick::directory {
 
 // It verifies the capability, and takes a directory that has been removed.
-Result<proto::Endings> list_endings(NameGroup& names, const Capability& capability,
-                                    const proto::EndingsRequest& request);
+Result<proto::Endings> list_endings(NameGroup& names, const Call& call, const proto::EndingsRequest& request);
 
 }  // namespace wick::directory

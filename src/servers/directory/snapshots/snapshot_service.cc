@@ -33,6 +33,7 @@ CutCommand command_on(const Call& call) {
   CutCommand command;
   command.set_directory(call.object());
   command.set_generation(call.generation);
+  command.set_grant(std::to_underlying(call.capability.grant));
   return command;
 }
 
@@ -117,7 +118,7 @@ Result<proto::Nothing> SnapshotService::remove(Call& call, const proto::Snapshot
   return proto::Nothing();
 }
 
-Result<proto::SnapshotList> SnapshotService::read_shelf(uint64_t directory) {
+Result<proto::SnapshotList> SnapshotService::read_shelf(uint64_t directory, GrantId grant) {
   return names_.read([&](View& view) -> Result<proto::SnapshotList> {
     proto::SnapshotList list;
     const uint64_t shelf = shelf_number(directory);
@@ -129,7 +130,7 @@ Result<proto::SnapshotList> SnapshotService::read_shelf(uint64_t directory) {
                           }));
     std::ranges::sort(entries, {}, [](const auto& each) { return each.second.serial(); });
     for (const auto& [name, entry] : entries)
-      *list.add_snapshots() = describe_snapshot(view, names_.keys(), name, entry);
+      *list.add_snapshots() = describe_snapshot(view, names_.keys(), name, entry, grant);
     if (const auto schedule = get_record<stored::SnapshotSchedule>(view, key::schedule(directory))) {
       list.mutable_schedule()->set_every(schedule->every());
       list.mutable_schedule()->set_keep(schedule->keep());
@@ -140,7 +141,7 @@ Result<proto::SnapshotList> SnapshotService::read_shelf(uint64_t directory) {
 
 Result<proto::SnapshotList> SnapshotService::list(Call& call, const proto::Nothing& /*request*/) {
   if (is_frozen(call.object())) return proto::SnapshotList();
-  proto::SnapshotList list = WICK_TRY(read_shelf(call.object()));
+  proto::SnapshotList list = WICK_TRY(read_shelf(call.object(), call.capability.grant));
   std::vector<proto::Author*> authors;
   for (proto::SnapshotInfo& each : *list.mutable_snapshots()) authors.push_back(each.mutable_by());
   name_users(names_.context(), authors);
@@ -161,7 +162,7 @@ Result<proto::NameEntry> SnapshotService::open_shelf(Call& call, const proto::No
     entry.set_mode(0555);
     entry.set_changed(shelf.modified());
     proto::NameEntry shown;
-    export_entry(names_.keys(), {}, kRead, kShelfName, entry, shown);
+    export_entry(names_.keys(), {}, kRead, call.capability.grant, kShelfName, entry, shown);
     return shown;
   });
 }
@@ -209,7 +210,7 @@ Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::Snapshot
 
 Result<proto::Endings> SnapshotService::list_endings(Call& call, const proto::EndingsRequest& request) {
   WICK_TRY(require_gate());
-  return directory::list_endings(names_, call.capability, request);
+  return directory::list_endings(names_, call, request);
 }
 
 Result<stored::Cut> SnapshotService::borrowed_cut(const Call& call) {
@@ -254,7 +255,7 @@ Result<void> SnapshotService::follow(uint64_t directory, const stored::SnapshotS
   naming.set_scheduled(true);
   // The old ones go only once there is a new one, or a long failure would leave none.
   WICK_TRY(take_named(command, nullptr));
-  const proto::SnapshotList shelf = WICK_TRY(read_shelf(directory));
+  const proto::SnapshotList shelf = WICK_TRY(read_shelf(directory, GrantId::none));
   auto extra = std::ranges::count_if(shelf.snapshots(), &proto::SnapshotInfo::scheduled) - schedule.keep();
   for (const proto::SnapshotInfo& each : shelf.snapshots()) {
     if (!each.scheduled() || extra-- <= 0) continue;

@@ -32,7 +32,7 @@ class SnapshotService : public proto::DirectorySnapshotsService {
   // `naming` lacks only the cut.
   Result<std::string> take_named(stored::CutCommand naming, const Call* answers);
   Result<void> remove_named(stored::CutCommand removal, const Call* answers);
-  Result<proto::SnapshotList> read_shelf(uint64_t directory);
+  Result<proto::SnapshotList> read_shelf(uint64_t directory, GrantId grant);
   Result<stored::Cut> borrowed_cut(const Call& call);
   Result<void> follow(uint64_t directory, const stored::SnapshotSchedule& schedule);
 

@@ -1,0 +1,46 @@
+// What a plan needs so that nothing which it stores or shows outlasts its grant.
+#include "servers/directory/keys.h"
+#include "servers/directory/planner.h"
+#include "servers/directory/reading.h"
+#include "servers/directory/viewer.h"
+
+namespace wick::directory {
+
+Result<GrantId> Planner::grant_to_store(GrantId linked, const stored::Entry& entry) {
+  const GrantId own = call_.capability.grant;
+  if (linked == own) return GrantId::none;
+  if (own == GrantId::none || (linked == GrantId::none && !is_link_to_directory(entry))) return linked;
+  proto::Derivation wanted;
+  if (linked == GrantId::none) {
+    // It comes from outside the grant. A caller with no grant, such as a job, must see that too.
+    *wanted.mutable_anchor() = anchor_at(entry.object(), entry.generation());
+  } else {
+    wanted.set_inner(std::to_underlying(linked));
+    wanted.set_stored_under(std::to_underlying(own));
+  }
+  const GrantId stored = WICK_TRY(names_.grants().derive(wanted));
+  if (stored == GrantId::ended) return grant_has_ended();
+  return stored;
+}
+
+Result<Plan> Planner::finish() {
+  const GrantId own = call_.capability.grant;
+  if (own == GrantId::none) return std::move(plan_);
+  for (stored::Step& step : plan_.steps) {
+    if (step.grant() == 0) step.set_grant(std::to_underlying(own));
+    if (!step.has_shown_rights()) continue;
+    stored::Entry present;
+    if (step.put().set_attributes() && group_of(step.object()) == names_.id()) {
+      present = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Entry> {
+        return get_record<stored::Entry>(view, key::entry(step.object(), step.name())).value_or(present);
+      }));
+    }
+    const stored::Entry& shown = present.version() != 0 ? present : step.put().entry();
+    if (evident_grant(own, shown)) continue;
+    if (present.version() != 0) step.set_planned(present.version());
+    step.set_shown_grant(std::to_underlying(WICK_TRY(grant_through(names_, own, shown))));
+  }
+  return std::move(plan_);
+}
+
+}  // namespace wick::directory

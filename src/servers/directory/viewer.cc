@@ -1,0 +1,59 @@
+#include "servers/directory/viewer.h"
+
+#include "protocol/gates.h"
+#include "servers/common/callers.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+proto::Derivation derivation_of(GrantId of_directory, const stored::Entry& entry) {
+  proto::Derivation wanted;
+  wanted.set_outer(std::to_underlying(of_directory));
+  wanted.set_inner(entry.grant());
+  if (is_link_to_directory(entry)) *wanted.mutable_anchor() = anchor_at(entry.object(), entry.generation());
+  return wanted;
+}
+
+Viewer::Kind kind_of_caller(const Call& call) {
+  if (is_open(Gate::grants, call.version)) return Viewer::Kind::present;
+  const bool is_processor = call.pass && wick::kind_of(call.pass->object) == ObjectKind::pool_pass;
+  return is_processor ? Viewer::Kind::old_processor : Viewer::Kind::old_desk;
+}
+
+}  // namespace
+
+std::optional<GrantId> evident_grant(GrantId of_directory, const stored::Entry& entry) {
+  if (of_directory == GrantId::none) return GrantId{entry.grant()};
+  if (entry.grant() == 0 && !is_link_to_directory(entry)) return of_directory;
+  return std::nullopt;
+}
+
+Result<GrantId> grant_through(NameGroup& names, GrantId of_directory, const stored::Entry& entry) {
+  if (const auto evident = evident_grant(of_directory, entry)) return *evident;
+  return names.grants().derive(derivation_of(of_directory, entry));
+}
+
+Viewer::Viewer(NameGroup& names, const Call& call) : names_(names), kind_(kind_of_caller(call)) {}
+
+std::optional<GrantId> Viewer::grant_of(const Capability& directory, const stored::Entry& entry) const {
+  if (const auto evident = evident_grant(directory.grant, entry)) return evident;
+  return names_.grants().derive_at_once(derivation_of(directory.grant, entry));
+}
+
+bool Viewer::show(const Capability& directory, const stored::Directory& record, std::string_view name,
+                  const stored::Entry& entry, proto::NameEntry& out) const {
+  const std::optional<GrantId> grant = grant_of(directory, entry);
+  const GrantId shown = grant.value_or(GrantId::ended);
+  export_entry(names_.keys(), record, directory.rights, shown, name, entry, out);
+  if (kind_ == Kind::present || shown == GrantId::none || entry.object() == 0) return grant.has_value();
+  // A processor shows its jobs no capability, so it can do without the grant. Anybody may pose as an old
+  // desk, so that sees a dead link.
+  Capability plain =
+      capability_of(names_.keys(), entry, directory.rights & shown_rights(record, entry), GrantId::none);
+  if (kind_ == Kind::old_desk || has_ended(names_.context(), shown)) plain.check = {};
+  out.set_capability(plain.wire());
+  return grant.has_value();
+}
+
+}  // namespace wick::directory

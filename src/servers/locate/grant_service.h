@@ -1,0 +1,41 @@
+// Serves the register of grants, and tells the other groups of those that have ended.
+#pragma once
+
+#include <functional>
+
+#include "servers/common/context.h"
+#include "servers/common/grants.wick.h"
+#include "servers/locate/grant_table.h"
+
+namespace wick::locate {
+
+class GrantService final : public proto::GrantsService {
+ public:
+  // `tell_later` must see to it that `tell_of_all_ended` succeeds one day.
+  GrantService(const ServerContext& context, std::function<void()> tell_later);
+
+  // Ends all that has been got through the account's logins so far. No other group knows that yet.
+  Result<void> end_logins_of(uint64_t account);
+  Result<void> tell_of_all_ended();
+
+ private:
+  Result<void> verify(Call& call) override { return context_.keys.require_server(call.capability); }
+
+  Result<proto::GrantNumber> derive(Call& call, const proto::Derivation& wanted) override;
+  Result<proto::GrantRecord> describe(Call& call, const proto::GrantNumber& grant) override;
+  Result<proto::Nothing> end(Call& call, const proto::Anchor& anchor) override;
+
+  Result<void> commit_end(const proto::Anchor& anchor);
+  Result<void> tell(const std::function<Marks(View&, uint32_t& last)>& next_page);
+
+  const ServerContext& context_;
+  Group& group_;
+  GrantTable table_;
+  std::function<void()> tell_later_;
+  uint64_t told_of_skipped_ = 0;  // Every group knows of the numbers that were skipped up to this total.
+  int64_t& asked_;
+  int64_t& made_;
+  int64_t& endings_;
+};
+
+}  // namespace wick::locate

@@ -1,0 +1,195 @@
+#include "servers/locate/grant_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "client/leases/removed_accounts.h"
+#include "replica/skipped_numbers.h"
+
+namespace wick::locate {
+namespace {
+
+constexpr size_t kMostAnchors = 64;
+constexpr size_t kGrantsInAPage = 256;
+constexpr std::string_view kRecordKeys = "G";
+constexpr std::string_view kCountKey = "N";
+
+struct Anchor {
+  uint64_t directory = 0;
+  uint64_t generation = 0;
+  uint64_t account = 0;
+  uint64_t renewals = 0;
+
+  auto operator<=>(const Anchor&) const = default;
+};
+
+Anchor anchor_from(const proto::Anchor& wire) {
+  return {wire.directory(), wire.generation(), wire.account(), wire.renewals()};
+}
+
+std::string record_key(uint32_t grant) { return std::string(kRecordKeys) + big_endian(grant); }
+std::string number_key(const proto::GrantRecord& record) { return "H" + record.SerializeAsString(); }
+std::string place_of(const Anchor& anchor) {
+  return big_endian(anchor.directory) + big_endian(anchor.generation);
+}
+std::string anchored_keys(const Anchor& anchor) { return "I" + place_of(anchor); }
+std::string ended_key(const Anchor& anchor) { return "J" + place_of(anchor); }
+std::string renewals_key(uint64_t account) { return "K" + big_endian(account); }
+
+bool has_ended(View& view, const Anchor& anchor) {
+  return view.get(ended_key(anchor)) ||
+         (anchor.account != 0 && anchor.renewals < number_at(view, renewals_key(anchor.account)));
+}
+
+// Each recovery passes over 131,072 numbers or more.
+uint64_t next_number(View& view) {
+  return std::min<uint64_t>(number_at(view, kCountKey) + 1 + (skipped_numbers(view) >> 13),
+                            std::to_underlying(GrantId::ended));
+}
+
+struct Anchors {
+  void add(const Anchor& anchor) {
+    all.insert(anchor);
+    realm = anchor;
+  }
+
+  proto::GrantRecord record() const {
+    std::vector<Anchor> sorted(all.begin(), all.end());
+    std::ranges::stable_partition(sorted, [&](const Anchor& each) { return each != realm; });
+    proto::GrantRecord record;
+    for (const Anchor& anchor : sorted) {
+      proto::Anchor& wire = *record.add_anchors();
+      wire.set_directory(anchor.directory);
+      wire.set_generation(anchor.generation);
+      wire.set_account(anchor.account);
+      wire.set_renewals(anchor.renewals);
+    }
+    return record;
+  }
+
+  std::set<Anchor> all;
+  Anchor realm;
+};
+
+// Nothing if the grant has ended. With no anchors, none is needed.
+std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) {
+  Anchor given = anchor_from(wanted.anchor());
+  const auto gather = [&](uint32_t grant, Anchors& into) {
+    const proto::GrantRecord record = record_of(view, GrantId{grant});
+    for (const proto::Anchor& wire : record.anchors()) {
+      Anchor anchor = anchor_from(wire);
+      if (wanted.has_next_generation() && place_of(anchor) == place_of(given))
+        anchor.generation = wanted.next_generation();
+      into.add(anchor);
+    }
+    return grant == 0 || !record.anchors().empty();
+  };
+  Anchors anchors;
+  Anchors implied;
+  if (!gather(wanted.outer(), anchors) || !gather(wanted.inner(), anchors) ||
+      !gather(wanted.stored_under(), implied))
+    return std::nullopt;
+  if (wanted.has_anchor() && !wanted.has_next_generation()) {
+    given.renewals = given.account == 0 ? 0 : number_at(view, renewals_key(given.account));
+    anchors.add(given);
+  }
+  if (anchors.all.size() > kMostAnchors ||
+      std::ranges::any_of(anchors.all, [&](const Anchor& each) { return has_ended(view, each); }))
+    return std::nullopt;
+  if (implied.all.empty()) return anchors;
+  // Whoever reaches the entry later has come through its directory's realm, or has more authority than that.
+  // Nothing else is implied, since anybody may have linked that directory in from outside.
+  if (anchors.realm != implied.realm) {
+    anchors.all.erase(implied.realm);
+  } else if (std::ranges::includes(implied.all, anchors.all)) {
+    anchors.all.clear();
+  }
+  return anchors;
+}
+
+std::optional<GrantId> number_for(View& view, const std::optional<Anchors>& anchors) {
+  if (!anchors) return GrantId::ended;
+  if (anchors->all.empty()) return GrantId::none;
+  const uint64_t number = number_at(view, number_key(anchors->record()));
+  return number == 0 ? std::nullopt : std::optional(GrantId{static_cast<uint32_t>(number)});
+}
+
+Result<GrantId> derive(Transaction& transaction, const proto::Derivation& wanted) {
+  const std::optional<Anchors> anchors = anchors_for(transaction, wanted);
+  if (const std::optional<GrantId> known = number_for(transaction, anchors)) return *known;
+  const auto number = static_cast<uint32_t>(next_number(transaction));
+  if (GrantId{number} == GrantId::ended) return fail(Code::too_large, "the cluster has run out of grants");
+  const proto::GrantRecord record = anchors->record();
+  transaction.put(kCountKey, big_endian(number_at(transaction, kCountKey) + 1));
+  transaction.put(record_key(number), record.SerializeAsString());
+  transaction.put(number_key(record), big_endian<uint64_t>(number));
+  for (const Anchor& anchor : anchors->all) transaction.put(anchored_keys(anchor) + big_endian(number), {});
+  return GrantId{number};
+}
+
+void add_marks_between(uint32_t last, uint32_t next, std::vector<uint64_t>& marks) {
+  for (uint32_t first = last + 1; first < next;) {
+    const int order = std::min<int>(std::countr_zero(first), std::bit_width(next - first) - 1);
+    marks.push_back(grant_mark(GrantId{first}, order));
+    first += uint32_t{1} << order;
+  }
+}
+
+}  // namespace
+
+proto::GrantRecord record_of(View& view, GrantId grant) {
+  if (grant == GrantId::none) return {};
+  return get_record<proto::GrantRecord>(view, record_key(std::to_underlying(grant)))
+      .value_or(proto::GrantRecord());
+}
+
+std::optional<GrantId> find_grant(View& view, const proto::Derivation& wanted) {
+  return number_for(view, anchors_for(view, wanted));
+}
+
+Marks marks_of_anchored(View& view, const proto::Anchor& anchor, uint32_t& last) {
+  const std::string prefix = anchored_keys(anchor_from(anchor));
+  std::vector<uint64_t> marks;
+  view.scan(prefix + big_endian(last + 1), prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    last = get_big_endian<uint32_t>(&key[prefix.size()]);
+    marks.push_back(grant_mark(GrantId{last}));
+    return marks.size() < kGrantsInAPage;
+  });
+  return marks.empty() ? Marks() : marks;
+}
+
+// A number with no record may have been given out in a history that was lost, and nothing could end it later.
+Marks marks_of_ended(View& view, uint32_t& last) {
+  const auto next = static_cast<uint32_t>(next_number(view));
+  if (last + 1 >= next) return std::nullopt;
+  std::vector<std::pair<uint32_t, proto::GrantRecord>> page;
+  view.scan(record_key(last + 1), prefix_end(kRecordKeys), [&](std::string_view key, std::string_view value) {
+    page.emplace_back(get_big_endian<uint32_t>(&key[kRecordKeys.size()]),
+                      parse_record<proto::GrantRecord>(value));
+    return page.size() < kGrantsInAPage;
+  });
+  std::vector<uint64_t> marks;
+  for (const auto& [number, record] : page) {
+    add_marks_between(std::exchange(last, number), number, marks);
+    const auto is_over = [&](const proto::Anchor& each) { return has_ended(view, anchor_from(each)); };
+    if (std::ranges::any_of(record.anchors(), is_over)) marks.push_back(grant_mark(GrantId{number}));
+  }
+  if (page.empty()) add_marks_between(std::exchange(last, next - 1), next, marks);
+  return marks;
+}
+
+Result<std::string> GrantTable::apply(Transaction& transaction, std::string_view bytes) {
+  const auto command = parse_record<proto::GrantCommand>(bytes);
+  proto::GrantNumber reply;
+  if (command.has_derive()) {
+    reply.set_number(std::to_underlying(WICK_TRY(derive(transaction, command.derive()))));
+  } else if (const uint64_t account = command.end().account(); account != 0) {
+    transaction.put(renewals_key(account), big_endian(number_at(transaction, renewals_key(account)) + 1));
+  } else {
+    transaction.put(ended_key(anchor_from(command.end())), {});
+  }
+  return reply.SerializeAsString();
+}
+
+}  // namespace wick::locate

@@ -1,0 +1,203 @@
+"""Revoking a shared directory ends what was got through it: on a mount, in a job, and in Python."""
+
+import errno
+import os
+import time
+import tomllib
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from cluster import ClusterTest, eventually
+from mounts import Mount, failing_with, shell
+
+import wick
+
+# Its present folder is inside the share, so no later path goes through the revoked directory.
+INSIDE = """cat f; test -e f; echo > /wick/began
+until [ -e /wick/go ]; do sleep 0.05; done
+cat f || echo no read; test -e f || echo no name; test -e later || echo no later
+(echo x > late) || echo no save; echo still > /wick/own"""
+
+
+class Grants(ClusterTest):
+    shape = {"processors": 1, "workstations": 2}
+
+    def setUp(self) -> None:
+        self.user = f"u{os.urandom(4).hex()}"
+        self.guest = {"WICK_LOGIN": self.cluster.text("user", "add", self.user)}
+        self.tree = f"/{self.user}-tree"
+        self.cluster.run("mkdir", "-p", f"{self.tree}/sub")
+        self.cluster.run("put", "-", f"{self.tree}/sub/f", input=b"secret\n")
+        self.share()
+
+    def share(self) -> None:
+        self.as_guest("ln", self.cluster.text("cap", "restrict", self.tree, "rw"), "/shared")
+
+    def revoke(self) -> None:
+        self.cluster.run("cap", "revoke", self.tree)
+        self.cluster.run("put", "-", f"{self.tree}/sub/later", input=b"later")
+
+    def as_guest(self, *words: str) -> str:
+        return self.cluster.text(*words, env=self.guest)
+
+    def mount(self) -> Path:
+        mount = Mount(self.cluster, "w1", wrapper=["env", f"WICK_LOGIN={self.guest['WICK_LOGIN']}"])
+        self.addCleanup(mount.close)
+        return mount.path
+
+    def test_a_short_cut_ends_with_the_share(self) -> None:
+        self.as_guest("ln", "/shared/sub", "/short")
+        self.as_guest("put", "-", "/short/saved")
+        self.revoke()
+        for words in (["cat", "/short/later"], ["rm", "/short/later"], ["ls", "/short"]):
+            self.assertIn("revoked", self.cluster.error(*words, env=self.guest))
+        self.assertEqual(self.cluster.text("ls", f"{self.tree}/sub").split(), ["f", "later", "saved"])
+
+    def test_so_does_what_was_noted_through_an_administrators_link(self) -> None:
+        self.cluster.run("ln", self.tree, f"/users/{self.user}/given")
+        noted = self.as_guest("cap", "show", "/given/sub")
+        self.revoke()
+        self.cluster.error("ls", noted, env=self.guest)
+
+    def test_the_administrator_can_mend_a_link_and_it_stays_a_share(self) -> None:
+        self.as_guest("ln", "/shared/sub", "/short")
+        self.revoke()
+        self.assertIn(f"/users/{self.user}/short", self.cluster.text("fsck", "--json", status=None))
+        self.cluster.run("cap", "recover", f"/users/{self.user}/short")
+        noted = self.as_guest("cap", "show", "/short/later")
+        self.cluster.run("cap", "revoke", f"{self.tree}/sub")
+        self.cluster.error("cat", noted, env=self.guest)
+
+    def test_a_link_that_was_taken_away_is_not_restored(self) -> None:
+        then = f"@{time.time()}"
+        self.cluster.run("rm", f"/users/{self.user}/shared")
+        self.assertIn("taken", self.cluster.error("restore", "/shared", env=self.guest))
+        self.cluster.run("restore", "-r", "/", env=self.guest, status=None)
+        self.cluster.run("restore", "-r", "--at", then, "/", env=self.guest, status=None)
+        self.assertEqual(self.as_guest("ls", "/"), "")
+
+    def test_a_present_folder_on_a_mount_ends_and_works_once_it_is_shared_again(self) -> None:
+        home = self.mount()
+        inside = os.open(home / "shared/sub", os.O_PATH)
+        self.addCleanup(os.close, inside)
+        self.assertEqual(shell("cat f; echo closed > saved", home / "shared/sub"), "secret\n")
+        self.revoke()
+        for name, flags in (("f", os.O_RDONLY), ("later", os.O_RDONLY), ("new", os.O_WRONLY | os.O_CREAT)):
+            with failing_with(self, errno.EACCES):
+                os.close(os.open(name, flags, dir_fd=inside))
+        self.assertEqual(self.cluster.text("cat", f"{self.tree}/sub/saved"), "closed")
+        self.share()
+        self.assertEqual((home / "shared/sub/later").read_text(), "later")
+
+    def test_mv_copies_between_a_share_and_a_home(self) -> None:
+        home = self.mount()
+        shell("mkdir own; echo mine > own/g", home)
+        for move in (os.rename, os.link):
+            for old, new in (("shared/sub/f", "f"), ("own/g", "shared/g")):
+                with failing_with(self, errno.EXDEV):
+                    move(home / old, home / new)
+        self.assertIn("copy it", self.cluster.error("mv", "/shared/sub/f", "/f", env=self.guest))
+        shell("mv shared/sub/f f; mv own shared/; mv shared/own/g shared/sub/g", home)
+        self.revoke()
+        self.assertEqual((home / "f").read_text(), "secret\n")
+        self.assertEqual(self.cluster.text("cat", f"{self.tree}/sub/g"), "mine")
+
+    def test_a_running_job_loses_the_share_and_nothing_else(self) -> None:
+        job = self.as_guest("submit", "--cwd", "/shared/sub", "--", "sh", "-c", INSIDE)
+        eventually(lambda: "began" in self.as_guest("ls", "/"))
+        self.revoke()
+        self.as_guest("mkdir", "/go")
+        self.cluster.run("wait", job, env=self.guest, status=None)
+        self.assertEqual(self.as_guest("logs", job).splitlines(),
+                         ["secret", "no read", "no name", "no later", "no save"])
+        self.assertEqual(self.as_guest("cat", "/own"), "still")
+        self.assertEqual(self.cluster.text("ls", f"{self.tree}/sub").split(), ["f", "later"])
+
+    def test_a_job_moves_nothing_between_a_share_and_its_home(self) -> None:
+        self.as_guest("mkdir", "/bag")
+        self.as_guest("ln", "/bag", "/link")
+        script = """import os
+for call, old, new in ((os.rename, "bag", "shared/bag"), (os.rename, "shared/sub", "sub"),
+                       (os.link, "link", "shared/link")):
+    try:
+        call(old, new)
+    except OSError as error:
+        print(error.errno)"""
+        said = self.as_guest("run", "--cwd", "/", "--", "/usr/bin/python3", "-c", script)
+        self.assertEqual(said.split(), [str(errno.EXDEV)] * 3)
+
+    def test_a_second_users_job_finds_the_shared_tree_in_the_processors_caches(self) -> None:
+        with wick.connect(self.cluster.dir) as owner:
+            owner.save(f"{self.tree}/sub/large", os.urandom(1 << 20))
+            for number in range(200):
+                owner.symlink(f"{self.tree}/sub/{number}", "f")
+        other = {"WICK_LOGIN": self.cluster.text("user", "add", f"{self.user}-other")}
+        self.cluster.run("ln", self.cluster.text("cap", "restrict", self.tree, "rw"), "/shared", env=other)
+
+        def cached_after_a_job_of(user: dict[str, str]) -> tuple[int, int]:
+            self.cluster.run("run", "--cwd", "/shared/sub", "--", "sh", "-c", "cat * | cksum", env=user)
+            figures = self.cluster.figures()["p0"]
+            return figures["name_cache_names"], figures["file_cache_bytes"]
+
+        first, second = cached_after_a_job_of(self.guest), cached_after_a_job_of(other)
+        self.assertGreater(first[0], 200)
+        self.assertLess(second[0], first[0] + 100)
+        self.assertLess(second[1], first[1] + (1 << 19))
+
+    def test_a_snapshot_is_no_way_out(self) -> None:
+        whole = self.cluster.text("cap", "restrict", self.tree, "rwdo")
+        self.as_guest("snapshot", "create", f"{whole}/sub", "then")
+        self.cluster.run("snapshot", "create", self.tree, "all")
+        noted = [self.as_guest("cap", "show", f"{whole}/sub/.snapshots{below}") for below in ("", "/then", "/then/f")]
+        noted.append(self.cluster.text("cap", "restrict", f"{self.tree}/.snapshots/all", "r"))
+        for each in noted:
+            self.as_guest("stat", each)
+        self.revoke()
+        for each in noted:
+            self.assertIn("revoked", self.cluster.error("stat", each, env=self.guest))
+        self.assertEqual(self.cluster.text("cat", f"{self.tree}/sub/.snapshots/then/f"), "secret")
+
+    def test_python_shares_and_revokes_in_the_same_way(self) -> None:
+        with wick.connect(self.cluster.dir) as owner:
+            with mock.patch.dict(os.environ, self.guest):
+                guest = wick.connect(self.cluster.dir)
+            self.addCleanup(guest.close)
+            share = owner.restrict(self.tree, "rw")
+            noted = guest.lookup(f"{share}/sub/f").capability
+            self.assertEqual((share.rights, noted.rights, guest.read(noted)), ("rw", "rw", b"secret\n"))
+            self.assertEqual(wick.Capability(str(noted)), noted)
+            with self.assertRaisesRegex(wick.Error, "^cross_grant"):
+                guest.rename(f"{share}/sub/f", "/f")
+            owner.revoke(self.tree)
+            with self.assertRaisesRegex(wick.Error, "^bad_capability"):
+                guest.read(noted)
+
+    def test_a_renewal_spares_another_user_of_the_same_root(self) -> None:
+        self.cluster.run("ln", f"/users/{self.user}", f"/users/{self.user}-twin")
+        twin = {"WICK_LOGIN": self.cluster.text("user", "add", f"{self.user}-twin")}
+        old_root = tomllib.loads(Path(self.guest["WICK_LOGIN"]).read_text())["root"]
+        noted, theirs = (self.cluster.text("cap", "show", "/shared/sub", env=each) for each in (self.guest, twin))
+        self.cluster.run("user", "renew", self.user)
+        for ended in (old_root, noted):
+            self.cluster.error("ls", ended, env=twin)
+        self.cluster.run("ls", theirs, env=twin)
+        self.assertEqual(self.as_guest("cat", "/shared/sub/f"), "secret")
+
+    def test_a_rekey_keeps_links_and_what_has_ended(self) -> None:
+        cluster = self.new_cluster().up()
+        guest = {"WICK_LOGIN": cluster.text("user", "add", "guest")}
+        for name in ("kept", "ended"):
+            cluster.run("mkdir", "-p", f"/{name}/sub")
+            cluster.run("ln", f"{cluster.text('cap', 'restrict', f'/{name}', 'r')}/sub", f"/{name}", env=guest)
+        cluster.run("cap", "revoke", "/ended")
+        cluster.run("cluster", "rekey", "--yes")
+        cluster.run("user", "renew", "guest", "--keep-jobs")
+        cluster.error("ls", "/ended", env=guest)
+        cluster.run("ls", "/kept", env=guest)
+        cluster.run("cap", "revoke", "/kept")
+        cluster.error("ls", "/kept", env=guest)
+
+
+if __name__ == "__main__":
+    unittest.main()
