@@ -1,8 +1,10 @@
-"""A killed process is answered early, so its file's release can overtake the close that still waits."""
+"""A killed process is answered early, so later calls can overtake its own, which still waits."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 from cluster import eventually
@@ -32,6 +34,8 @@ if os.fork() == 0:
 os.wait()
 """
 
+RENAME = "import os, sys; input(); print(flush=True); os.rename(*sys.argv[1:])"
+
 
 def process_named(name):
     for path in Path("/proc").glob("[0-9]*/comm"):
@@ -40,6 +44,19 @@ def process_named(name):
                 return path.parent
         except OSError:
             pass
+
+
+def waits_for_servers(pid, file):
+    """Whether it has slept in one request while the mount of this file has answered later ones."""
+    def sleep():
+        proc = Path(f"/proc/{pid}")
+        switches = [line for line in (proc / "status").read_text().splitlines() if "ctxt" in line]
+        return "request_wait" in (proc / "wchan").read_text() and switches
+    before = sleep()
+    for _ in range(10):
+        with contextlib.suppress(OSError):
+            os.getxattr(file, "user.none")
+    return before and sleep() == before
 
 
 class KilledCloses(MountTest):
@@ -65,3 +82,45 @@ class KilledCloses(MountTest):
             self.cluster.run("fault", "resume", "s0", "s1", "s2")
         self.assertEqual(job.wait(120), 0)
         self.assertEqual([(self.b / name).read_text() for name in ("edited", "mapped")], ["newer", "new"])
+
+    def rename_again(self, *second):
+        # New files at the top of a mount are looked up without the servers.
+        top = self.new_mount("w0")[0].path
+        names = {letter: top / f"{self._testMethodName}-{letter}" for letter in "ab"}
+        servers = [self.cluster.nodes()[name]["pid"] for name in ("s0", "s1", "s2")]
+
+        # Nothing may be started once the files are open, since its `execve` would wait to close them.
+        def ready_to_rename(*letters):
+            mover = self.enterContext(subprocess.Popen(
+                [sys.executable, "-c", RENAME, *(names[each] for each in letters)], bufsize=0,
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+            self.addCleanup(mover.kill)
+            return mover
+
+        def start(mover):
+            mover.stdin.write(b"\n")
+            mover.stdout.readline()
+            eventually(lambda: waits_for_servers(mover.pid, files[0].fileno()))
+
+        first, again = ready_to_rename("a", "b"), ready_to_rename(*second)
+        files = [self.enterContext(open(name, "wb", buffering=0)) for name in names.values()]
+        for letter, file in zip(names, files):
+            file.write(letter.encode())
+        try:
+            for server in servers:
+                os.kill(server, signal.SIGSTOP)
+            start(first)
+            first.kill()
+            first.wait()
+            start(again)
+        finally:
+            for server in servers:
+                os.kill(server, signal.SIGCONT)
+        status = again.wait(60)
+        return status, {letter: name.read_text() for letter, name in names.items() if name.exists()}
+
+    def test_a_rename_that_is_tried_again_finds_it_done(self):
+        self.assertEqual(self.rename_again("a", "b"), (1, {"b": "a"}))
+
+    def test_a_rename_the_other_way_follows_it(self):
+        self.assertEqual(self.rename_again("b", "a"), (0, {"a": "a"}))

@@ -7,15 +7,30 @@
 
 namespace wick::mount {
 
-NamedFile::NamedFile(Tree& tree, const Place& place)
-    : inodes(tree.inodes.at_name(*place.parent, place.name)), tree_(tree), place_(place), all_(inodes) {
-  // Calls that come by different paths must take the turns in one order.
-  std::vector<InodeRef> ordered = inodes;
-  std::ranges::sort(ordered, {}, &Inode::id);
-  for (const InodeRef& inode : ordered) turns_.push_back(take_turn(tree.loop, *inode));
-  tree.behind.queue().flush();
-  draft = tree.inodes.unpublished(*place.parent, place.name);
+NameTurns take_turns_at(Tree& tree, const Place& first, const Place& second) {
+  const auto by_id = [&] {
+    std::map<uint64_t, InodeRef> found;
+    for (const Place* place : {&first, &second}) {
+      for (const InodeRef& inode : tree.inodes.at_name(*place->parent, place->name)) found[inode->id] = inode;
+    }
+    return found;
+  };
+  for (;;) {
+    NameTurns turns = {by_id()};
+    for (const InodeRef& inode : turns.inodes | std::views::values)
+      turns.held.push_back(take_turn(tree.loop, *inode));
+    tree.behind.queue().flush();
+    const auto is_held = [&](const auto& each) { return turns.inodes.contains(each.first); };
+    if (std::ranges::all_of(by_id(), is_held)) return turns;
+  }
 }
+
+NamedFile::NamedFile(Tree& tree, const Place& place, const NameTurns& /*turns*/)
+    : inodes(tree.inodes.at_name(*place.parent, place.name)),
+      draft(tree.inodes.unpublished(*place.parent, place.name)),
+      tree_(tree),
+      place_(place),
+      all_(inodes) {}
 
 Result<void> NamedFile::ask_servers() {
   // A declared output's draft takes the name whatever that has, and the servers judge it then.

@@ -9,10 +9,21 @@
 
 namespace wick::mount {
 
+struct NameTurns {
+  std::map<uint64_t, InodeRef> inodes;  // By id.
+  std::vector<Semaphore::Held> held = {};
+};
+
+// Blocks until the changes in progress at both names have ended. No more start while the result lives.
+//
+// Linux does not keep such calls apart if they come by different paths, or one's process has been killed. So
+// all the turns are taken in one order, and again if a file has come to either name meanwhile.
+NameTurns take_turns_at(Tree& tree, const Place& first, const Place& second);
+
 class NamedFile {
  public:
-  // Blocks until the changes in progress at the name have ended. No more start while this lives.
-  NamedFile(Tree& tree, const Place& place);
+  // The turns must have just been taken, and must outlive it.
+  NamedFile(Tree& tree, const Place& place, const NameTurns& turns);
 
   // Learns the name's entry if a writer is at stake, and forgets the inodes of other files. Blocks.
   Result<void> ask_servers();
@@ -39,7 +50,6 @@ class NamedFile {
   Tree& tree_;
   const Place& place_;
   std::vector<InodeRef> all_;
-  std::vector<Semaphore::Held> turns_;
 };
 
 }  // namespace wick::mount
