@@ -19,7 +19,7 @@ using Commands = std::span<const Listed>;
 std::string listing(Commands commands, std::string_view prefix) {
   std::string text;
   for (const Listed& listed : commands) {
-    if (listed.name.starts_with(prefix)) text += fmt::format("  {:<17} {}\n", listed.name, listed.summary);
+    if (listed.name.starts_with(prefix)) text += fmt::format("  {:<18} {}\n", listed.name, listed.summary);
   }
   return text;
 }

@@ -103,10 +103,12 @@ class Walks(ClusterTest):
         status, _, _ = self.export_held_up("/rotated", lambda: self.w.remove_tree("/rotated"))
         self.assertEqual(status, 1)
         folder = self.w.lookup("/many/a").capability
-        status, stream, errors = self.export_held_up("/many", lambda: self.w.revoke(folder))
+        # A snapshot keeps the tree itself, but what lies behind a link is read live.
+        self.w.link(f"{self.w.mkdir('/linking')}/many", self.w.lookup("/many").capability)
+        status, stream, errors = self.export_held_up("/linking", lambda: self.w.revoke(folder))
         self.assertEqual(status, 1)
-        self.assertIn(b"./a: ", errors)
-        self.assertIn("./z", names_in(stream))
+        self.assertIn(b"./many/a: ", errors)
+        self.assertIn("./many/z", names_in(stream))
 
     def test_deep_branches_and_links_that_multiply_do_not_end_a_backup(self):
         self.fill("/odd", work=b"kept")
