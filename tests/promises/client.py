@@ -21,6 +21,7 @@ import load_names
 import load_objects
 import load_reading
 import load_sharing
+import load_snapshots
 import load_steering
 import load_users
 import wick
@@ -105,6 +106,7 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "tenants": lambda: load_users.tenants(log, node),
         "custody": lambda: load_users.custody(log, Python(node), Python(other_node)),
         "authors": lambda: load_authors.authors(log, node, other_node),
+        "snapshots": lambda: load_snapshots.snapshots(log, Python(node), Python(other_node)),
         "seats": lambda: load_steering.seats(log, Python(node)),
         "counter": lambda: load_steering.counter(log, Python(node)),
         "dependants": lambda: load_steering.dependants(log, Python(node)),

@@ -18,7 +18,7 @@ KINDS = ["python", "python", "mount", "mount", "readers", "command", "pool", "fi
          "sharing", "crowd", "batches", "tree", "tree", "spawn", "spawn-ledger", "heirs", "edits", "race",
          "turns", "turns", "pool-turns", "pool-turns", "rows", "pool-rows", "deaths", "pool-deaths", "steps",
          "steps", "shuffles", "outputs", "leavers", "tenants", "custody", "seats", "counter", "dependants",
-         "bursts", "shared-steps", "shared-shuffles", "authors"]
+         "bursts", "shared-steps", "shared-shuffles", "authors", "snapshots"]
 LONG_KINDS = ["archive", "tiles", "toolchains", "desk", "desk", "habits"]  # The long check adds these.
 SERVICES = ["red", "blue"]
 TREE = ["0", "1", "2", "3"]

@@ -45,6 +45,19 @@ def authors(events: list[Event]) -> Iterator[str]:
             yield f"the history lacks a change: {look}"
 
 
+def tree_after(changes: int) -> dict[str, str]:
+    """What the first changes of load_snapshots.py leave."""
+    hero = changes + changes % 2
+    return {f"{hero % 3}/hero{hero}": "hero",
+            **{f"{number % 3}/count": str(number) for number in range(2, changes + 1, 2)}}
+
+
+def snapshots(events: list[Event]) -> Iterator[str]:
+    for look in (look for look in only(events, "snapshot") if "shown" in look):
+        if look["shown"] not in map(tree_after, range(look["earliest"], look["latest"] + 1)):
+            yield f"a snapshot shows no instant of its call: {look}"
+
+
 def steering(events: list[Event]) -> Iterator[str]:
     yield from (f"a counted limit was exceeded: {look}" for look in only(events, "seats")
                 if look["held"] > look["units"])

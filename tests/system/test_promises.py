@@ -59,6 +59,11 @@ class Promises(unittest.TestCase):
         self.caught(judge.calls, "ran 0 times", {**call, "id": "never"})
         self.caught(judge.calls, "outlived", {**call, "end": call["end"] + 60})
 
+    def test_the_judge_catches_a_snapshot_of_no_instant(self) -> None:
+        look = self.good("snapshot")[0]
+        self.caught(judge.snapshots, "no instant", {**look, "shown": {**look["shown"], "0/hero0": "hero"}})
+        self.caught(judge.snapshots, "no instant", {**look, "earliest": 99, "latest": 100})
+
     def test_the_judge_catches_a_wrong_or_lost_file(self) -> None:
         read = self.good("read", last=True)[0]
         self.caught(judge.files, "other bytes", {**read, "value": "wrong"})
