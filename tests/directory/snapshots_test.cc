@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "client/names/name_cache.h"
 #include "directory/snapshot_testing.h"
 #include "protocol/frozen.h"
+#include "servers/directory/snapshots/cuts.wick.h"
 
 namespace wick::test {
 namespace {
@@ -128,6 +130,60 @@ TEST(Snapshots, ListPastAnyNumberOfLaterNames) {
     for (size_t index = 0; index < pictures.size(); ++index)
       EXPECT_TRUE(must(picture_of(names, fmt::format("/frames/.snapshots/{}", index))) == pictures[index]);
     EXPECT_GT(cluster.world().total("directory_waits_total"), waits);
+  });
+}
+
+TEST(Snapshots, WaitForARenameThatIsHalfMade) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability from = names.make("/show/from");
+    Capability to = from;
+    for (int number = 0; group_holding(to) == group_holding(from); ++number)
+      to = names.make(fmt::format("/show/{}", number));
+    must(names.symlink({from, {"hero"}}, "hero"));
+    const size_t count = must(picture_of(names, "/show")).size();
+    // The old name's group is told to finish only once this cache's lease has run out.
+    cluster.on("w0", [&](Client& client) { must(client.session.name_cache().lookup(client, to, "hero")); });
+    cluster.machine("w0").pause();
+    bool is_renamed = false;
+    Threads renaming(cluster.loop());
+    renaming.spawn([&] { is_renamed = names.rename({from, {"hero"}}, {to, {"hero"}}).has_value(); });
+    cluster.loop().sleep_for(50ms);
+    ASSERT_FALSE(is_renamed);
+    must(Snapshots(names.client()).create(names.at("/show"), "now"));
+    EXPECT_EQ(must(picture_of(names, "/show/.snapshots/now")).size(), count);
+  });
+}
+
+// As if its pause had run out, or its leader had changed.
+TEST(Snapshots, AGroupConfirmsACutOnlyIfItHasStoodStill) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const std::string server = cluster.leader(kFirstNameGroup);
+    const auto ask = [&](auto step, uint64_t id) {
+      stored::Cuts round;
+      round.add_cuts()->mutable_point()->set_id(id);
+      round.mutable_cuts(0)->set_root(kRootDirectory);
+      Result<proto::Nothing> reply;
+      cluster.on(server, [&](Client&) {
+        const ServerContext& context = cluster.server(server)->context();
+        reply = (proto::CuttingStub(context.kernel()).*step)(cluster.keys().server_pass(), round,
+                                                             context.to_group(kFirstNameGroup, kNever));
+      });
+      return reply;
+    };
+    must(ask(&proto::CuttingStub::begin, 1));
+    must(names.put("/changed", "x"));
+    // A late copy of the first step must not start the count again.
+    must(ask(&proto::CuttingStub::begin, 1));
+    EXPECT_CODE(ask(&proto::CuttingStub::confirm, 1), Code::version_conflict);
+    must(ask(&proto::CuttingStub::begin, 2));
+    EXPECT_CODE(ask(&proto::CuttingStub::confirm, 1), Code::version_conflict);
+    EXPECT_OK(ask(&proto::CuttingStub::confirm, 2));
+    // Nobody names them.
+    const Capability file = must(names.write(names.at("/file"), "")).capability;
+    must(ask(&proto::CuttingStub::begin, 3));
+    must(names.unlink(names.at("/file")));
+    must(names.forget(names.at("/file")));
+    EXPECT_TRUE(cluster.eventually([&] { return is_gone(names, file); }, 2 * kTimeToReclaim));
   });
 }
 

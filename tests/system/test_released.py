@@ -227,6 +227,20 @@ class Released(ClusterTest):
     def test_81d967d6_after_a_clean_stop(self) -> None:
         self.check_opens_whole("81d967d6-stopped")
 
+    def test_snapshots_wait_for_the_upgrade_and_then_keep_old_entries(self) -> None:
+        cluster = self.unpack("81d967d6-stopped")
+        # The protocol is raised only once every server has been heard.
+        cluster.run("recover", "s0", "s1", "--yes", "--timeout", "2m")
+        self.assertIn("finish the upgrade", cluster.error("snapshot", "create", "/users", "early"))
+        self.assertIn("there is no", cluster.error("ls", "/users/.snapshots"))
+        cluster.run("export", "/mounted")
+        cluster.run("up")
+        self.check_cautions(cluster, "81d967d6")
+        eventually(lambda: cluster.run("snapshot", "create", "/mounted", "old", status=None).returncode == 0)
+        log = cluster.text("cat", "/mounted/log")
+        cluster.run("mv", "/mounted/log", "/moved")
+        self.assertEqual(cluster.text("cat", "/mounted/.snapshots/old/log"), log)
+
     def test_81d967d6_after_a_kill(self) -> None:
         self.check_opens_whole("81d967d6-killed")
 
