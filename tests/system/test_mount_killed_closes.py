@@ -24,9 +24,13 @@ if os.fork() == 0:
     os.write(edited, b"new")
     mapped = os.open("mapped", os.O_RDWR)
     memory = libc.mmap(None, 3, 3, 1, mapped, 0)
+    reader = os.open("mapped", os.O_RDONLY)
     os.close(mapped)
     os.write(edited, b"er")
     ctypes.memmove(memory, b"new", 3)
+    # Linux sends the stores now, while the servers answer, and that publishes nothing.
+    libc.sync_file_range(reader, ctypes.c_long(0), ctypes.c_long(0), 7)
+    os.close(reader)
     reach("TOKEN-ready")
     libc.munmap(ctypes.c_void_p(memory), 3)
     libc.prctl(15, b"TOKEN-close")
