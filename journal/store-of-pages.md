@@ -57,3 +57,5 @@ Mappings and stdio gain nothing. If the library has asked for the same file, the
 ## What the tests found
 
 The model's planted eviction bug went unnoticed at first: a cache of five chunks seldom evicted the very chunk that was being read. The model now also shrinks the cache between a reader's calls.
+
+So did the first comparison with Linux's own reads, when the withdrawal of offers was taken out. Its one long story soon read its file twice over, which left it to Linux. Short stories on new files catch that bug, and 600 of them found no other.

@@ -20,12 +20,50 @@ def tiles(file, count=80):
     return [tile(file, 50_001 * (1 + number * 37 % count)) for number in range(count)]
 def stores():
     return ["/etc/wick-pages/" + name for name in os.listdir("/etc/wick-pages") if name != "table"]
+def change(flags, call, name="texture"):
+    file = os.open(name, flags)
+    try:
+        call(file)
+    finally:
+        os.close(file)
+# The library has no `preadv`, so that gives what Linux would.
+def disagreements(files):
+    def outcome(call, *arguments):
+        try:
+            return call(*arguments)
+        except OSError as error:
+            return error.errno
+    def from_linux(file, at):
+        out = bytearray(2100)
+        return out[:os.preadv(file, [out], at)]
+    # A log may be saved between two reads, so only a difference that lasts counts.
+    return [(file, at) for file in files for at in range(1, 1_000_000, 49_000)
+            if all(outcome(os.pread, file, 2100, at) != outcome(from_linux, file, at) for _ in range(2))]
 for line in sys.stdin:
     try:
         print(repr(eval(line)), flush=True)
     except OSError as error:
         print(repr(errno.errorcode[error.errno]), flush=True)
 """
+
+CHANGES = [
+    "change(os.O_WRONLY, lambda w: os.pwrite(w, os.urandom(60_000), {at}))",
+    "change(os.O_WRONLY | os.O_APPEND, lambda w: os.write(w, os.urandom(60_000)))",
+    "change(os.O_WRONLY | os.O_CREAT | os.O_TRUNC, lambda w: os.write(w, os.urandom(900_000)))",
+    "change(os.O_RDWR, lambda w: mmap.mmap(w, 0).write(os.urandom(60_000)))",
+    "change(os.O_RDWR, lambda w: (os.ftruncate(w, {at}), os.ftruncate(w, 900_000)))",
+    "open('new', 'wb').write(os.urandom(900_000)), os.rename('new', 'texture')",
+    "os.rename('texture', 'moved'), os.rename('moved', 'texture')",
+    "os.link('texture', 'linked'), os.unlink('linked')",
+    "os.utime('texture')",
+]
+OWN_STEPS = [
+    "files.append(os.open('texture', os.O_RDONLY))",
+    "os.close(files.pop(0)), files.append(os.open('texture', os.O_RDONLY))",
+    "fcntl.flock(file := files[{at} % len(files)], fcntl.LOCK_SH), fcntl.flock(file, fcntl.LOCK_UN)",
+    "os.stat('texture') and 0, [os.fstat(file) and 0 for file in files]",
+    "os.write(os.open('texture', os.O_WRONLY | os.O_APPEND), os.urandom(60_000))",
+]
 
 
 def tiles_of(data, count=80):
@@ -115,6 +153,23 @@ class OfferedPages(unittest.TestCase):
             self.assertEqual(ask("tiles(g), tiles(f)"), (tiles_of(newer), tiles_of(self.data)))
         ask("fcntl.flock(f, fcntl.LOCK_SH)")
         self.assertEqual(ask("tiles(f)"), tiles_of(newer))
+
+    def test_it_agrees_with_linux_after_random_changes_by_the_job_and_another(self):
+        own, other = self.start_job(), self.start_job()
+        hits = self.count("mount_library_hits_total")
+        # Each story is short, since most changes leave a file to Linux for good.
+        for seed in range(40):
+            dice = random.Random(seed)
+            other(f"os.mkdir(path := '/wick{self.folder}/{seed}'), os.chdir(path), {CHANGES[2]}")
+            own(f"os.chdir('/wick{self.folder}/{seed}'), (files := [os.open('texture', os.O_RDONLY)])")
+            self.assertEqual(own("disagreements(files)"), [])
+            for _ in range(5):
+                ask, steps = dice.choice([(own, CHANGES), (other, CHANGES), (own, OWN_STEPS)])
+                step = dice.choice(steps).format(at=dice.randrange(300_000, 800_000))
+                ask(step)
+                self.assertEqual(own("disagreements(files)"), [], (seed, step))
+            own("[os.close(file) for file in files]")
+        self.assertGreater(self.count("mount_library_hits_total"), hits + 100)
 
     def test_a_descriptor_that_is_replaced_unseen_reads_its_new_file(self):
         ask = self.start_reader()
