@@ -214,6 +214,22 @@ class OfferedPages(unittest.TestCase):
         self.assertEqual(later("tiles(os.open('texture', os.O_RDONLY), 480)"), tiles_of(self.data, 480))
         self.assertEqual(ask("os.pread(store, 9000, 50_001 * 400).strip(bytes(1))"), b"")
 
+    def test_so_does_the_end_of_a_share_while_the_files_owner_reads_on(self):
+        data = self.save(24 * MB)
+        guest = {"WICK_LOGIN": self.cluster.text("user", "add", "guest")}
+        self.cluster.run("ln", self.cluster.text("cap", "restrict", self.folder, "r"), "/shared", env=guest)
+        ask, owner = self.start_job(env=guest), self.start_job()
+        self.assertEqual(ask("tiles(f := os.open('/wick/shared/texture', os.O_RDONLY))"), tiles_of(data))
+        ask("(store := os.open(stores()[0], os.O_RDONLY))")
+        eventually(lambda: owner(f"tile(os.open('texture', os.O_RDONLY), {12 * MB})")
+                   == ask(f"tile(store, {12 * MB})"))
+        self.cluster.run("cap", "revoke", self.folder)
+        self.assertIsInstance(ask(f"tile(f, {12 * MB})"), str)
+        self.assertEqual(owner(f"tiles(os.open('/wick{self.folder}/texture', os.O_RDONLY), 480)"),
+                         tiles_of(data, 480))
+        self.assertIsInstance(ask(f"tile(f, {12 * MB})"), str)
+        self.assertEqual(ask("os.pread(store, 9000, 50_001 * 400).strip(bytes(1))"), b"")
+
     def test_a_job_cannot_change_a_store_or_its_table(self):
         ask = self.start_reader()
         for name in ("stores()[0]", "'/etc/wick-pages/table'"):
