@@ -176,9 +176,9 @@ Result<bool> FakeLinux::in_turn(Inode& file, Instant deadline, const std::functi
     return false;
   }
   dawdle();
-  Semaphore::Held lock;
-  if (flaw_ != Flaw::takes_no_lock && !(lock = node->lock.acquire(1, deadline)))
-    return mount::turn_came_too_late();
+  const bool locks = flaw_ != Flaw::takes_no_lock;
+  const Semaphore::Held lock = locks ? node->lock.acquire(1, deadline) : Semaphore::Held();
+  if (locks && !lock) return mount::turn_came_too_late();
   work();
   file.size_in_linux.reset();
   resize(*node, file.size_shown());
@@ -257,7 +257,7 @@ Result<void> FakeLinux::stat(pid_t process, const std::string& name) {
 
 Result<std::shared_ptr<FakeLinux::Open>> FakeLinux::open_once(pid_t process, const std::string& name,
                                                               int flags) {
-  const auto open = std::make_shared<Open>(WICK_TRY(look_up(process, name)), 0, flags);
+  auto open = std::make_shared<Open>(WICK_TRY(look_up(process, name)), 0, flags);
   const bool creates = !open->node;
   if (creates && (flags & O_CREAT) == 0) return fail(Code::not_found);
   const auto keeps_pages = std::make_shared<bool>(true);
@@ -349,7 +349,7 @@ Result<std::shared_ptr<FakeLinux::Page>> FakeLinux::page_at(pid_t process, const
   if (const auto cached = node->pages.find(index); cached != node->pages.end()) return cached->second;
   const auto locked = node->page_lock.acquire();
   if (const auto cached = node->pages.find(index); cached != node->pages.end()) return cached->second;
-  const auto page = std::make_shared<Page>();
+  auto page = std::make_shared<Page>();
   const uint64_t changes = node->changes;
   WICK_TRY(send(process, [=, this, inode = node->inode](Request& request) -> Result<void> {
     const auto in_hand = reads_.add(inode);
