@@ -39,6 +39,8 @@ No rule was found that does not trade this for a commoner wrong answer.
 A reader takes the last page, and then the size. If it loses its core in between while the file grows, it copies that page's zeros. So either the mount must know that no reader is there, which takes `/proc`, or the old page must
 have the new bytes first. [Three ways to do that](bugs/starved-follower-reads-zeros.md) have lost already.
 
+The case is known from Linux's source. A real mount has not shown it, in 2,400 growths under three such readers on a loaded machine. [The fake Linux](a-core-without-fuse.md) shows it at once if it hides its readers.
+
 | Option | Verdict |
 | --- | --- |
 | A mount in a pid namespace of its own sends every read past the pages | It would have no cache, and before Linux 6.6 no shared mappings |

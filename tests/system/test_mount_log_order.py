@@ -8,6 +8,7 @@ import subprocess
 import sys
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
@@ -53,9 +54,17 @@ class LogOrderTest(MountTest):
     @known_bug("a reader outside the mount's pid namespace that was sent its descriptor can read zeros")
     def test_nor_those_out_there_that_were_sent_them_from_inside(self):
         shell("printf first >> log", self.b)
-        mount, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
-        inside = f"os.open('/proc/{mount.process.pid}/ns/pid_for_children', os.O_RDONLY)"
-        self.race_with_growth(folder, f"import ctypes; ctypes.CDLL(None).setns({inside}, 0)\n{IS_SENT_IT}")
+        top = self.cluster.root / "contained"
+        top.mkdir()
+        contained = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+        mount = self.cluster.start("mount", "--foreground", top, node="w0", wrapper=contained)
+        self.enterContext(mount)
+        self.addCleanup(mount.kill)
+        folder = Path(f"/proc/{mount.pid}/root{top}{self.name}")
+        eventually(folder.exists)
+        inside = f"os.open('/proc/{mount.pid}/ns/pid_for_children', os.O_RDONLY)"
+        enter = f"import ctypes; assert ctypes.CDLL(None).setns({inside}, 0) == 0"
+        self.race_with_growth(folder, f"{enter}\n{IS_SENT_IT}")
 
     def test_nor_those_whose_file_only_another_machine_writes(self):
         for start in OPENS, IS_SENT_IT:
