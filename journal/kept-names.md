@@ -18,6 +18,10 @@ That made the rest simpler than expected.
 - **Any notice ends the whole bet.** Taking back one name is not enough for a folder: its mode guards the names in it, and a move changes where `..` leads.
 - **A cut or a failover loses nothing, even if a name changes,** since the names go back while the lease still runs. Only a stalled node or keeper is ever late.
 
+At first any change ended the bet, which kept the code for writing clear of it. But linkers, archivers and `> out` open their output before their inputs, and gained nothing: a link made 3,910
+requests where it had made 4,096. Worse, `cat part.* | sort -o out` went from 931 to 1,744, since all its names lay in the locked folder. Now a change of other names goes ahead until it reaches the gate. Claims, reservations
+and occupancies wait there too, because others can notice them. So the bet outlasts only a write that a habit has guessed.
+
 ## How a name is taken back
 
 | Option | Verdict |
@@ -32,6 +36,43 @@ That made the rest simpler than expected.
 **Late answers.** A thread that has been answered with a timeout, and has not run yet, would undo the taking back. We considered giving timeouts only to first lookups, which
 a folder's lock orders, or only to the keeper's own thread. Both fail when two threads walk one path: the second revalidates, gets no timeout, and overwrites the first's. So every answer may
 have one, and the mount waits for proof that it has been applied. A thread's next request is that proof nearly always.
+
+**Wrong guess: that a blocked thread soon moves on.** Sixteen threads that make folders side by side all get the parent's name, and then queue for its lock behind one whose `mkdir` waits for them. One run in six stood still until
+the limit, and was run again. The mount now reads where a blocked thread sleeps, and knows Linux's waits for that lock. A place that it does not know still costs only time.
+
+## The result
+
+`bench/programs/waits.py all`, warm, at a round trip of 1 ms, on a machine that was too busy for times. Requests include the releases and listings that no job waits for.
+
+| Job | Requests: before; after | The node's core-ms: before; after |
+| --- | --- | --- |
+| `true` | 4; 4 | 2; 2 |
+| `gcc` | 1,304; 358 | 37; 16 |
+| `numpy` | 1,280; 390 | 52; 30 |
+| `numpy-redirected` | 1,395; 447 | 73; 47 |
+| `libraries` | 1,977; 442 | 54; 18 |
+| `link` | 4,096; 1,520 | 90; 33 |
+| `ar` | 6,580; 1,791 | 156; 49 |
+| `unpack` | 1,794; 1,652 | 70; 63 |
+| `zip` | 1,942; 1,854 | 49; 47 |
+| `git` | 889; 455 | 22; 14 |
+| `grep` | 2,819; 1,795 | 74; 50 |
+| `find` | 662; 662 | 28; 19 |
+| `perl` | 915; 244 | 37; 19 |
+| `flake8` | 647; 185 | 30; 14 |
+| `meson` | 1,648; 494 | 59; 33 |
+| `pygments` | 438; 186 | 23; 17 |
+| `cmake` | 4,886; 4,882 | 159; 165 |
+| `sqlite` | 20; 34 | 7; 8 |
+| `cat` | 931; 636 | 34; 23 |
+
+The compile opens 137 files. Before, it waited about eight times for each, and now at most 1.3 times. With the node, keepers and threads stopped or starved at random, and a kept name changing three times a second, 55 of 300
+jobs were run again, none failed, and none showed a stale answer.
+
+**What gains nothing.** A job that commits early, as `cmake` and `tar x` do, is as slow as before. 4,000 of `cmake`'s 4,900 requests are lookups of its own new folders. `zip` also ends the bet early, and `sqlite` locks at once, so it only pays for the taking back. A declared output takes a claim at its first change,
+which ends the bet too. Absences are not kept, since neither way of taking a name back reaches one.
+
+**The other guesses stay.** Names given ahead pay again: the compile makes 35 lookups for its 137 files. Habits now also decide whether a job that writes first keeps its names. A slot that keeps its sandbox was not built.
 
 ## Why a workstation keeps no folders
 

@@ -43,7 +43,7 @@ PROGRAMS = {
                   "for o in @/o/*; do gcc -shared $o -o @/lib/lib$(basename $o .o).so; done; "
                   "echo 'int main(void) { return 0; }' > m.c; "
                   "gcc m.c -L@/lib -Wl,--no-as-needed $(seq -f -lf%g 200) -o @/many",
-                  "LD_LIBRARY_PATH=@/lib @/many"),
+                  "LD_LIBRARY_PATH=$PWD/@/lib @/many"),
     "link": ("", "gcc -shared @/o/*.o -o %"),
     "ar": ("", "ar rcsD % @/o/*.o"),
     "unpack": ("tar cf notes.tar notes/part*", "mkdir %; tar xf notes.tar -C %"),

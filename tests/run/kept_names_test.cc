@@ -108,6 +108,7 @@ void run_jobs_among_faults(uint64_t seed, Bug bug, Tally& tally) {
     for (int number = 0; number < kNames; ++number) change(number);
 
     std::array<int, kJobs> runs = {};
+    std::string shown;
     const auto job = [&](int index, Execution& run) {
       const Client& client = run.process.client();
       Loop& loop = client.session.loop();
@@ -126,6 +127,7 @@ void run_jobs_among_faults(uint64_t seed, Bug bug, Tally& tally) {
         const uint64_t act = loop.random_below(60);
         if (act == 0) run.process.print(word);
         if (act == 1) std::ignore = NameSpace(client).put("/out/" + word, "x");
+        if (act == 2 && NameSpace(client).reserve(names.at("/out/" + word))) shown += word;
         run.process.work_for(Duration(loop.random_below(Duration(20ms).count())));
       }
       return stale ? 1 : 0;
@@ -148,7 +150,6 @@ void run_jobs_among_faults(uint64_t seed, Bug bug, Tally& tally) {
     std::array<Capability, kJobs> jobs;
     for (int index = 0; index < kJobs; ++index)
       jobs.at(index) = must(studio.jobs().submit(keeping(studio, std::bind_front(job, index)), {}));
-    std::string shown;
     for (const Capability& each : jobs) {
       const JobResult result = must(studio.jobs().wait(each, studio.now() + 10min));
       EXPECT_EQ(result.cause, proto::Ending::EXITED) << result.reason;

@@ -22,6 +22,7 @@ def look():
         return os.fstat(os.open(PATH, os.O_PATH)).st_size
     except OSError:
         return 0
+open(PATH).close()
 if look() == 3:
     open("/tmp/ready", "w").close()
     while not os.path.exists("/tmp/go"):
@@ -39,6 +40,13 @@ def sleeps():
     return (resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before) / 100
 sleeps()
 print(sleeps())
+"""
+
+MAKERS = """
+import os, threading
+barrier = threading.Barrier(16)
+for number in range(16):
+    threading.Thread(target=lambda own=number: (barrier.wait(), os.mkdir(f"a/b/{own}"))).start()
 """
 
 
@@ -62,8 +70,8 @@ class Looker:
     def __init__(self, test, then, path="deep/er/file", cwd="", flags=(), first=""):
         word = os.urandom(8).hex()
         program = f"PATH = {path!r}\n{first}{LOOKER}{then}"
-        self.run = test.cluster.start("run", "--cwd", f"{test.name}/{cwd}", *flags, "--", "env",
-                                      f"WORD={word}", "python3", "-c", program, stdin=subprocess.DEVNULL,
+        self.run = test.cluster.start("run", "--cwd", f"{test.name}/{cwd}", *flags, "--env", f"WORD={word}",
+                                      "--", "/usr/bin/python3", "-c", program, stdin=subprocess.DEVNULL,
                                       text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         test.addCleanup(self.run.communicate)
         test.addCleanup(self.run.terminate)
@@ -129,6 +137,21 @@ class KeptNames(MountTest):
         shell("mkdir -p a/b/c/d; ln -s a link; for n in $(seq 0 99); do echo $n > a/b/c/d/$n; done", self.a)
         self.assertTrue(any(float(self.job(f"python3 -c '{OPENER}'").stdout) <= 1.2 for _ in range(TRIES)))
 
+    def test_an_open_waits_once_after_the_job_has_opened_its_usual_output(self):
+        shell("mkdir -p out link/b/c/d; for n in $(seq 0 99); do echo $n > link/b/c/d/$n; done", self.a)
+
+        def sleeps():
+            self.job(f"python3 -c '{OPENER}' > out/figure")
+            return float(self.cluster.text("cat", f"{self.name}/out/figure"))
+        self.assertTrue(any(sleeps() <= 1.2 for _ in range(TRIES)))
+
+    def test_threads_that_queue_for_a_folders_lock_do_not_hold_the_names_up(self):
+        before = self.count("processes_run_again_total")
+        for number in range(TRIES):
+            (self.a / f"{number}/a/b").mkdir(parents=True)
+            self.job(f"cd {number}; python3 -c '{MAKERS}'")
+        self.assertEqual(self.count("processes_run_again_total"), before)
+
     def test_a_job_with_the_network_has_no_names_kept(self):
         cluster = self.new_cluster().up(processors=1)
         cluster.configure(jobs_may_use_network=True)
@@ -173,6 +196,21 @@ class KeptNames(MountTest):
                 self.assertEqual([each.name for each in self.a.glob("made*")], ["made5"])
             with self.subTest(change):
                 self.until_it_runs_again(once)
+
+    def test_nor_does_a_file_that_was_opened_first(self):
+        for _ in range(4):
+            self.reset()
+            job = Looker(self, "print(size, file=out)", first="out = open('out', 'w')")
+            self.assertEqual(self.behind_a_stopped_node(job), (0, ""))
+            self.assertEqual((self.a / "out").read_text(), "5\n")
+            self.assertEqual(self.unfinished("out"), [])
+
+    def test_a_job_sees_its_own_changes_to_kept_names_by_another_path(self):
+        self.reset()
+        self.cluster.run("ln", f"{self.name}/deep", f"{self.name}/link")
+        for change, size in (("echo more >> {0}", "8"), ("rm {0}; echo new > {0}", "4"), ("mv new {0}", "5")):
+            script = f"cat {{deep,link,deep,link}}/er/file > /tmp/seen; {change.format('link/er/file')}; "
+            self.assertEqual(self.job(script + "wc -c < deep/er/file").stdout.decode().strip(), size)
 
     def test_nor_does_a_declared_output(self):
         def once():
@@ -220,7 +258,7 @@ class KeptNames(MountTest):
         self.reset()
         before = self.count("processes_run_again_total")
         # The file's name is taken back while the `mkdir` has its folder locked.
-        first = "import os; os.close(os.open(PATH, os.O_RDONLY)); os.mkdir('deep/er/made')"
+        first = "import os; open(PATH).close(); open(PATH).close(); os.mkdir('deep/er/made')"
         job = Looker(self, "print(size, end='')", first=first)
         self.assertEqual(self.behind_a_stopped_node(job), (0, "5"))
         self.assertEqual(self.count("processes_run_again_total"), before)

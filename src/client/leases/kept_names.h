@@ -37,6 +37,7 @@ class KeptNames : public LeasedCache, public NameWatcher {
   bool is_held() const { return is_keeping() || state_ == State::returning; }
   // Whether it may keep the entry, which a lookup has just given. It must not block before it does.
   bool keep(const Capability& directory, const Entry& entry);
+  bool has(uint64_t directory, std::string_view name) { return !touched_by(directory, name).empty(); }
   void wait_until_wanted_back();
   // It has none left, and no answer that is still on its way will give it one.
   void note_returned();

@@ -45,4 +45,9 @@ Result<void> pass_output_gate(const Client& client, Instant deadline) {
   return gate ? gate->pass(deadline) : Result<void>();
 }
 
+Result<void> settle_kept_names(const Client& client) {
+  const std::shared_ptr<OutputGate> gate = OutputGate::of(client);
+  return gate && gate->may_run_again() ? gate->pass_but_for_clock(client.deadline()) : Result<void>();
+}
+
 }  // namespace wick

@@ -53,5 +53,7 @@ class OutputGate {
 
 // Passes the client's gate, if it has one.
 Result<void> pass_output_gate(const Client& client, Instant deadline);
+// For a claim that stores nothing, but that others can notice. A second run could not take that back.
+Result<void> settle_kept_names(const Client& client);
 
 }  // namespace wick

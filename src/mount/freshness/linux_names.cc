@@ -8,6 +8,7 @@
 
 #include "client/leases/output_gate.h"
 #include "client/names/shown_links.h"
+#include "mount/names/claimed_directories.h"
 #include "protocol/name_returns.h"
 
 namespace wick::mount {
@@ -16,10 +17,12 @@ namespace {
 constexpr size_t kMostApplying = 256;
 constexpr size_t kLongestPath = 2048;
 // After this long the command is run again, which is better than a wait that may have no end.
-constexpr Duration kPatience = 10s;
+constexpr Duration kPatience = 3s;
 constexpr Duration kFirstLookPause = 250us;
 constexpr Duration kLongestLookPause = 20ms;
-constexpr Duration kFirstOrderPause = 20ms;
+constexpr Duration kFirstOrderPause = 2ms;
+constexpr uint32_t kMostListings = 2;
+constexpr size_t kMostChanged = 1024;
 // Linux estimates a thread's time outside itself from samples, so less than this proves nothing.
 constexpr Duration kProofOfRunning = 30ms;
 
@@ -66,20 +69,20 @@ void LinuxNames::begin(const Client& client) {
 }
 
 bool LinuxNames::lets_keep(pid_t thread, const Place& place, const InodeRef& shown) {
-  if (!kept_ || !kept_->is_keeping() || !shown) return false;
+  if (!kept_ || !kept_->is_keeping()) return false;
   if (thread != 0 && applying_.size() < kMostApplying && keep(place, shown)) {
     applying_.insert(thread);
     return true;
   }
   // A thread that works in it would climb by `..` to names that nothing ties to it, if it were moved.
-  if (shown->directory) kept_->want_back();
+  if (shown->directory && shown->entry.version < kFirstOwnVersion) kept_->want_back();
   return false;
 }
 
 bool LinuxNames::keep(const Place& place, const InodeRef& shown) {
   // Each lookup of an output is a look that its task is judged by.
   if (!shown->directory && outputs_.may_cover(place.name)) return false;
-  if (is_counted(shown->entry)) return false;
+  if (is_counted(shown->entry) || shown->writing || changed_names_.contains(place.key())) return false;
   auto folder = folders_.find(place.parent->id);
   if (folder == folders_.end()) {
     std::optional<std::string> path = path_in_linux(*place.parent);
@@ -92,11 +95,14 @@ bool LinuxNames::keep(const Place& place, const InodeRef& shown) {
   return true;
 }
 
-Result<void> LinuxNames::settle() {
-  if (is_settled()) return {};
-  ++waits_;
-  changed_.notify_all();
-  return kept_->settle(kNever);
+Result<void> LinuxNames::settle() { return is_settled() ? Result<void>() : kept_->settle(kNever); }
+
+bool LinuxNames::may_change(const Place& place) {
+  if (!kept_->is_held()) return false;
+  if (!place.parent || changed_names_.size() == kMostChanged || kept_->has(place.key().first, place.name))
+    return false;
+  changed_names_.insert(place.key());
+  return true;
 }
 
 void LinuxNames::note_request(const fuse_in_header& header) {
@@ -120,24 +126,25 @@ void LinuxNames::return_all() {
       return std::ranges::any_of(folder.names | std::views::values, &Kept::is_in_linux);
     });
   };
-  // A listing is the cheaper way, but it may get stuck behind a request that waits for this.
-  const uint64_t waits = waits_;
-  send_orders(true);
-  changed_.wait_for([&] { return returners_due_ == 0 || waits_ != waits; }, loop_.now() + kFirstOrderPause);
+  // A returner may get stuck behind a request that waits for all this, so another follows one that stands
+  // still.
   for (Duration pause = kFirstOrderPause; !is_done(); pause *= 2) {
     if (loop_.now() >= deadline) return kept_->give_up();
-    send_orders(false);
-    changed_.wait_for(is_done, std::min(deadline, loop_.now() + pause));
+    send_orders();
+    for (size_t before = SIZE_MAX; before != returned_ && !is_done();) {
+      before = returned_;
+      changed_.wait_for(is_done, loop_.now() + pause);
+    }
   }
   kept_->note_returned();
 }
 
-// A thread has applied its answer if it has made another request, sleeps by its own choice, or has run
+// A thread has applied its answer if it has made another request, sleeps elsewhere, or has run
 // outside Linux.
 bool LinuxNames::outwait_answers(Instant deadline) {
   std::map<pid_t, Duration> first_seen;
   const auto has_moved_on = [&](pid_t thread, Duration pause) {
-    if (processes_.is_surely_at_rest(thread)) return true;
+    if (processes_.sleeps_between_answers(thread)) return true;
     if (pause < kLongestLookPause / 4) return false;
     const std::optional<Duration> used = processes_.run_time(thread, Processes::Mode::user);
     return used && *used >= first_seen.try_emplace(thread, *used).first->second + kProofOfRunning;
@@ -152,7 +159,7 @@ bool LinuxNames::outwait_answers(Instant deadline) {
 }
 
 // The deepest folders go first, while the names on the way to them still cost no requests.
-void LinuxNames::send_orders(bool may_list) {
+void LinuxNames::send_orders() {
   std::string order;
   const auto send_order = [&] {
     if (!order.empty() && send(socket_.get(), order.data(), order.size(), MSG_DONTWAIT | MSG_NOSIGNAL) > 0)
@@ -162,8 +169,8 @@ void LinuxNames::send_orders(bool may_list) {
   const auto add = [&](ReturnStep step, const std::string& text) {
     order.append(1, static_cast<char>(step)).append(text).push_back('\0');
   };
-  for (const Folder& folder : folders_ | std::views::values | std::views::reverse) {
-    const bool lists = may_list && folder.inode->directory->requests == 0;
+  for (Folder& folder : folders_ | std::views::values | std::views::reverse) {
+    const bool lists = folder.inode->directory->requests == 0 && folder.listings++ < kMostListings;
     bool has_entered = false;
     for (const auto& [name, kept] : folder.names) {
       if (!kept.is_in_linux()) continue;
@@ -197,7 +204,8 @@ void LinuxNames::hear_returners() {
 void LinuxNames::note_applied(pid_t returner) {
   const auto found = returners_.find(returner);
   if (found == returners_.end()) return;
-  for (Kept* kept : std::exchange(found->second, {})) kept->returned = true;
+  for (Kept* kept : std::exchange(found->second, {}))
+    returned_ += std::exchange(kept->returned, true) ? 0 : 1;
 }
 
 InodeRef LinuxNames::take_back(pid_t returner, const Inode& parent, const std::string& name) {

@@ -33,10 +33,12 @@ class LinuxNames {
 
   // Whether Linux may keep this answer to the thread, which must follow without blocking.
   bool lets_keep(pid_t thread, const Place& place, const InodeRef& shown);
-  // Blocks until Linux keeps no name, and the job is known to have read no stale one. Every change and lock
-  // waits here first, so none of their code ever meets a name that was not looked up.
+  // Blocks until Linux keeps no name, and the job is known to have read no stale one.
   Result<void> settle();
   bool is_settled() const { return !kept_ || kept_->is_sound(); }
+  // Until then, a change must `settle` first unless this allows it, so none of its code ever meets a name
+  // that was not looked up. A name that is allowed is never kept.
+  bool may_change(const Place& place);
   // Call it for every request, before anything else.
   void note_request(const fuse_in_header& header);
 
@@ -59,12 +61,13 @@ class LinuxNames {
     InodeRef inode;
     std::string path;
     std::map<std::string, Kept> names = {};
+    uint32_t listings = 0;  // That have been ordered.
   };
 
   bool keep(const Place& place, const InodeRef& shown);
   void return_all();
   bool outwait_answers(Instant deadline);
-  void send_orders(bool may_list);
+  void send_orders();
   void hear_returners();
   void note_applied(pid_t returner);
 
@@ -77,7 +80,8 @@ class LinuxNames {
   std::set<pid_t> applying_;            // The threads whose last answer had a timeout.
   std::unordered_map<pid_t, std::vector<Kept*>> returners_;  // With the names in each one's last answer.
   size_t returners_due_ = 0;                                 // The orders that have not ended.
-  uint64_t waits_ = 0;
+  size_t returned_ = 0;
+  std::set<PlaceKey> changed_names_;
   Signal changed_{loop_};
   std::unique_ptr<LinuxLoop::Watch> watch_;
   Threads threads_{loop_};

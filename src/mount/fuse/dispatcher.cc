@@ -185,9 +185,15 @@ std::shared_ptr<void> note_locked(Tree& tree, const Place& place) {
   return std::shared_ptr<void>(new auto(tree.kernel_cache.lock_held(place.parent)));
 }
 
-// A change or a lock shows the job to others, so Linux must first give its names back.
+bool may_change_unsettled(Tree& /*tree*/, const auto& /*other*/) { return true; }
+bool may_change_unsettled(Tree& tree, const Place& place) { return tree.linux_names.may_change(place); }
+bool may_change_unsettled(Tree& tree, const InodeRef& inode) {
+  return !inode->directory && tree.linux_names.may_change({inode->parent, inode->entry.name});
+}
+
+// A change of other names than Linux keeps goes ahead, as far as the job's gate.
 Result<void> settle_names(Tree& tree, const auto&... arguments) {
-  if (tree.linux_names.is_settled()) return {};
+  if (tree.linux_names.is_settled() || (may_change_unsettled(tree, arguments) && ...)) return {};
   const std::vector<std::shared_ptr<void>> locked = {note_locked(tree, arguments)...};
   return tree.linux_names.settle();
 }
@@ -407,7 +413,7 @@ void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
   // A holder that has lost its lock must hear so when it reads.
   leave_to_linux(dispatcher(raw).tree, *inode_at(raw, id));
   const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-    WICK_TRY(settle_names(tree));
+    WICK_TRY(tree.linux_names.settle());
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));
@@ -420,7 +426,7 @@ Result<void> confirm_locks(Tree& tree, Request& request, const InodeRef& file) {
 Result<void> lock_folder(Tree& tree, Request& request, const InodeRef& folder, LockCall call) {
   const std::string success(sizeof(fuse_ioctl_out), '\0');
   call.success = success;
-  WICK_TRY(settle_names(tree));
+  WICK_TRY(tree.linux_names.settle());
   WICK_TRY(tree.locks.set(request, folder, call));
   request.answer(success);
   return {};
@@ -506,7 +512,10 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.link = [](fuse_req_t raw, Id id, Id parent, const char* name) {
     dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     // The first name keeps its bytes, so it is no argument of the change.
-    const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request, const Place& place) {
+    const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request,
+                                                        const Place& place) -> Result<void> {
+      const auto lock = tree.kernel_cache.lock_held(place.parent);
+      WICK_TRY(settle_names(tree, inode));
       return make_link(tree, request, inode, place);
     };
     start_change(raw, link, changing_place(raw, parent, name));

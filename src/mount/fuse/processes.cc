@@ -147,9 +147,15 @@ ThreadState Processes::state_of(pid_t thread) const {
 }
 
 // Linux shows where a thread sleeps only once it has left its core, and only to those who may inspect it.
-bool Processes::is_surely_at_rest(pid_t thread) const {
-  const bool has_left_core = folder_->read(thread, "wchan") != "0" || !folder_->may_inspect(thread);
-  return has_left_core && state_of(thread) == ThreadState::at_rest;
+// Applying an answer may block for memory, so a blocked thread counts only where it is known to wait for a
+// folder's lock or for a child.
+bool Processes::sleeps_between_answers(pid_t thread) const {
+  static constexpr std::array kPlaces = {"filename_",      "lookup_slow", "path_openat",  "open_last_lookups",
+                                         "walk_component", "iterate_dir", "unlinkat",     "rmdir",
+                                         "rename",         "dirop",       "kernel_clone", "vfork"};
+  const std::string place = folder_->read(thread, "wchan");
+  if (std::ranges::any_of(kPlaces, [&](const char* each) { return place.contains(each); })) return true;
+  return (place != "0" || !folder_->may_inspect(thread)) && state_of(thread) == ThreadState::at_rest;
 }
 
 std::optional<Duration> Processes::run_time(pid_t thread, Mode mode) const {

@@ -49,8 +49,8 @@ class Processes final : public ProcessFacts {
   // programs count on that.
   bool told_to_end(pid_t thread) const;
   ThreadState state_of(pid_t thread) const;
-  // Unlike that, it is not misled by a thread that was about to sleep, and will find that it need not.
-  bool is_surely_at_rest(pid_t thread) const;
+  // Whether it is gone, or asleep at a place that it cannot have reached without applying its last answer.
+  bool sleeps_between_answers(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.
   enum class Mode : uint8_t { any, user };
   std::optional<Duration> run_time(pid_t thread, Mode mode = Mode::any) const;

@@ -297,6 +297,9 @@ void Process::live() {
 }
 
 Result<void> Process::replace_sandbox() {
+  // The old gate is shut, so this only lets the first run's drafts and claims go.
+  sandbox_->kill();
+  sandbox_->settle([](const HeldOutputs&, const HasLookedAt&) { return false; });
   std::shared_ptr<Sandbox> fresh = WICK_TRY(sandboxes_->make_sandbox(order_.network));
   ++loop_.counter("processes_run_again_total");
   // A write to the old sandbox ends by itself.
