@@ -49,6 +49,18 @@ for number in range(16):
     threading.Thread(target=lambda own=number: (barrier.wait(), os.mkdir(f"a/b/{own}"))).start()
 """
 
+SILENT_CHILD = """
+import os
+heard, tell = os.pipe()
+if (child := os.fork()) == 0:
+    os.open("deep/er", os.O_PATH)
+    os.write(tell, b"x")
+    {then}
+os.read(heard, 1)
+os.mkdir("made{number}")
+os.kill(child, 9)
+"""
+
 
 def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
@@ -150,6 +162,16 @@ class KeptNames(MountTest):
         for number in range(TRIES):
             (self.a / f"{number}/a/b").mkdir(parents=True)
             self.job(f"cd {number}; python3 -c '{MAKERS}'")
+        self.assertEqual(self.count("processes_run_again_total"), before)
+
+    def test_nor_does_a_child_that_makes_no_more_requests(self):
+        self.reset()
+        before = self.count("processes_run_again_total")
+        copy = "zero, null = os.open('/dev/zero', 0), os.open('/dev/null', 1)\n    while True: "
+        for number, then in enumerate(["os._exit(0)", "while True: pass",
+                                       copy + "os.sendfile(null, zero, None, 1 << 24)"]):
+            self.cluster.run("run", "--cwd", self.name, "--", "/usr/bin/python3", "-c",
+                             SILENT_CHILD.format(then=then, number=number))
         self.assertEqual(self.count("processes_run_again_total"), before)
 
     def test_a_job_with_the_network_has_no_names_kept(self):

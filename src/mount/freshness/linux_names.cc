@@ -139,15 +139,18 @@ void LinuxNames::return_all() {
   kept_->note_returned();
 }
 
-// A thread has applied its answer if it has made another request, sleeps elsewhere, or has run
-// outside Linux.
+// A thread has applied its answer if it has made another request, sleeps elsewhere, or has done other work.
 bool LinuxNames::outwait_answers(Instant deadline) {
-  std::map<pid_t, Duration> first_seen;
+  std::map<pid_t, Processes::Work> first_seen;
   const auto has_moved_on = [&](pid_t thread, Duration pause) {
     if (processes_.sleeps_between_answers(thread)) return true;
     if (pause < kLongestLookPause / 4) return false;
-    const std::optional<Duration> used = processes_.run_time(thread, Processes::Mode::user);
-    return used && *used >= first_seen.try_emplace(thread, *used).first->second + kProofOfRunning;
+    const std::optional<Processes::Work> now = processes_.work_of(thread);
+    if (!now) return false;
+    const Processes::Work& first = first_seen.try_emplace(thread, *now).first->second;
+    return now->user_time >= first.user_time + kProofOfRunning ||
+           (!now->reads_and_writes.empty() && !first.reads_and_writes.empty() &&
+            now->reads_and_writes != first.reads_and_writes);
   };
   for (Duration pause = kFirstLookPause;; pause = std::min(2 * pause, kLongestLookPause)) {
     for (const pid_t thread : std::set(applying_)) {

@@ -155,14 +155,29 @@ bool Processes::sleeps_between_answers(pid_t thread) const {
                                          "rename",         "dirop",       "kernel_clone", "vfork"};
   const std::string place = folder_->read(thread, "wchan");
   if (std::ranges::any_of(kPlaces, [&](const char* each) { return place.contains(each); })) return true;
-  return (place != "0" || !folder_->may_inspect(thread)) && state_of(thread) == ThreadState::at_rest;
+  const bool has_left_core =
+      place != "0" || !folder_->may_inspect(thread) || is_exiting(folder_->read(thread, "status"));
+  return has_left_core && state_of(thread) == ThreadState::at_rest;
 }
 
-std::optional<Duration> Processes::run_time(pid_t thread, Mode mode) const {
+std::optional<Processes::Work> Processes::work_of(pid_t thread) const {
+  const auto texts = std::make_shared<std::pair<std::string, std::string>>();
+  const auto look = [=, proc = folder_] {
+    *texts = {proc->read(thread, fmt::format("task/{}/stat", thread)),
+              proc->read(thread, fmt::format("task/{}/io", thread))};
+  };
+  if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || texts->first.empty())
+    return std::nullopt;
+  // The later lines count the disk's traffic, which a wait for memory can cause too.
+  const auto& [stat, io] = *texts;
+  return Work{StatColumns(stat).user_time(), io.substr(0, io.find("read_bytes"))};
+}
+
+std::optional<Duration> Processes::run_time(pid_t thread) const {
   const auto stat = std::make_shared<std::string>();
   const auto look = [=, proc = folder_] { *stat = proc->read(thread, fmt::format("task/{}/stat", thread)); };
   if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || stat->empty()) return std::nullopt;
-  return mode == Mode::user ? StatColumns(*stat).user_time() : StatColumns(*stat).run_time();
+  return StatColumns(*stat).run_time();
 }
 
 }  // namespace wick::mount
