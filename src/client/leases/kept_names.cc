@@ -30,7 +30,9 @@ KeptNames::KeptNames(const Client& client)
   leases_.add_cache(*this);
 }
 
-KeptNames::~KeptNames() { leases_.remove_cache(*this); }
+KeptNames::~KeptNames() {
+  if (watch_) leases_.remove_cache(*this);
+}
 
 bool KeptNames::keep(const Capability& directory, const Entry& entry) {
   if (!is_keeping()) return false;
@@ -103,6 +105,12 @@ void KeptNames::give_up() {
   if (is_held()) enter(State::stale);
 }
 
+void KeptNames::abandon() {
+  threads_.cancel();
+  want_back();
+  if (!is_sound()) enter(State::stale);
+}
+
 Result<void> KeptNames::settle(Instant deadline) {
   want_back();
   changed_.wait_for([this] { return is_sound() || is_stale(); }, deadline);
@@ -119,6 +127,11 @@ void KeptNames::enter(State state) {
   state_ = state;
   if (!is_held()) names_.clear();
   changed_.notify_all();
+  if (!is_sound() && !is_stale()) return;
+  // An ended process is remembered for long, and must not add to the cost of every notice.
+  leases_.remove_cache(*this);
+  watch_ = nullptr;
+  client_.claimant = nullptr;
 }
 
 // An account's removal can end any capability.

@@ -43,6 +43,8 @@ class KeptNames : public LeasedCache, public NameWatcher {
   void note_returned();
   // It cannot tell.
   void give_up();
+  // Its process is over, so nobody needs them settled any more. Never blocks.
+  void abandon();
 
   // These are for whoever lets something leave.
 

@@ -56,10 +56,9 @@ std::optional<std::string> path_in_linux(const Inode& directory) {
 LinuxNames::LinuxNames(const Processes& processes, const DeclaredOutputs& outputs, Descriptor returners)
     : processes_(processes), outputs_(outputs), socket_(std::move(returners)) {}
 
-// The connection ends with this, and Linux's names are then of no use to anybody.
 LinuxNames::~LinuxNames() {
   threads_.cancel();
-  if (kept_) kept_->note_returned();
+  if (kept_) kept_->abandon();
 }
 
 void LinuxNames::begin(const Client& client) {
