@@ -69,6 +69,9 @@ the limit, and was run again. The mount now reads where a blocked thread sleeps,
 The compile opens 137 files. Before, it waited about eight times for each, and now at most 1.3 times. With the node, keepers and threads stopped or starved at random, and a kept name changing three times a second, 55 of 300
 jobs were run again, none failed, and none showed a stale answer.
 
+**On Linux 6.1,** emulated on a busy host, an open waited once, and names came back without a second run. But leases often ran short there, which ends the keeping, so the test of that count failed.
+The test of `..` failed once, with its message lost, and then passed. It did not yet allow for a second run, which finds its folder gone.
+
 **What gains nothing.** A job that commits early, as `cmake` and `tar x` do, is as slow as before. 4,000 of `cmake`'s 4,900 requests are lookups of its own new folders. `zip` also ends the bet early, and `sqlite` locks at once, so it only pays for the taking back. A declared output takes a claim at its first change,
 which ends the bet too. Absences are not kept, since neither way of taking a name back reaches one.
 
