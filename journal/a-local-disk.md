@@ -53,3 +53,26 @@ What is given up is in the changelog. The largest loss is that `dash -c 'tool > 
 
 No timings were taken. By count of commits: a workstation's close takes one where it took two, so a close and a rename take two as before, and git's link and removal of an object take one more.
 Each child's close of a changed log or edit now takes a commit.
+
+## Real programs
+
+Each ran on a local disk, on a workstation's mount and in a job. A second mount then gave the same result as the disk, also where the result was a declared output. The counts are from one run, with no index on the workstation.
+A job's requests include Linux's own, such as `FORGET`. A commit is one call that changes names. The journal has no counts of these same runs for 0.4.0.
+
+| Program | Workstation: requests | Commits | Job: requests | Commits |
+| --- | --- | --- | --- | --- |
+| Blender saves twice, and renders 3 frames | 196 | 9 | 188 | 10 |
+| POV-Ray renders a frame twice | 273 | 7 | 137 | 6 |
+| FFmpeg encodes 25 frames | 133 | 1 | 171 | 2 |
+| The same over an old file, with `+faststart` | 141 | 1 | 105 | 2 |
+| `make -j4`, 21 files | 1,611 | 44 | 1,372 | 22 |
+| Ninja, the same | 1,958 | 102 | 1,816 | 68 |
+| git adds, commits and packs 100 files | 13,507 | 869 | 12,807 | 16 |
+| SQLite, 51 transactions | 2,670 | 206 | 2,510 | 207, or 4 as an output |
+| `rsync -a`, 100 files | 2,902 | 460 | 2,709 | 2 |
+| Samba is sent 100 files | 2,706 | 219 | Not run | |
+
+Samba's puts, gets, renames and removals differed from the disk's in two stated limits: it cannot keep DOS attributes in extended ones, nor overwrite a file that has two names.
+
+Workers that made random calls and were killed at random, on two mounts and in jobs, while the servers were paused, crashed nothing. They found [a fence](bugs/one-move-holds-up-every-failure.md) and
+[a rename](bugs/second-rename-waits-for-itself.md) that never ended. Once, before that rename was mended, a job's killed processes waited for over 25 s in `write` and `fstat`, and the job then succeeded. That is unexplained, and 25 more runs of those calls did not show it.

@@ -13,6 +13,8 @@ After [the rules](a-local-disk.md) were built, the README still had entries abou
 
 [Links](removing-links.md) and [daemons](who-holds-a-lock.md) have pages of their own.
 
+The first is not quite ended. A lock publishes the empty log, so that other tasks' locks meet it, and a failed rewrite then leaves that. At the lock, such a task has made the same calls as one that will only append.
+
 ## A later save undoes a declared output
 
 An output acts as a private copy that is moved into place. On a local disk, `text=$(cat f); ...; echo $text > f` undoes a `mv new f` that comes in between, and keeps no history. So each of the README's cases is what

@@ -4,7 +4,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import shell
 from outputs import EMPTY, LOCKS, MISSING, OLD, THEIRS, WAIT, OutputTest, files_in, python
 
@@ -51,6 +51,11 @@ class DeclaredLogs(OutputTest):
         for then in ("echo one >> list; echo two >&2; echo three >> list",
                      "cat list; echo one >> list; echo two >&2", ": >> list; grep -q theirs list"):
             self.story(OLD, f"exec 2>> list; {WAIT}; {then}", "echo theirs >> list")
+
+    @known_bug("a lock publishes the empty log")
+    def test_a_failed_rewrite_of_a_locked_and_empty_one_leaves_nothing(self):
+        self.job("exec 3>> list; flock 3; echo half > list; exit 1", "--output=list", status=None)
+        self.assertEqual(files_in(self.b), {})
 
     def test_one_that_was_rotated_starts_again(self):
         self.story(OLD, f"echo one >> list; {WAIT}; echo two >> list", "mv list list.1")

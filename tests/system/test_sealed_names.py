@@ -79,6 +79,13 @@ class SealedNames(MountTest):
             self.file.read_text()
         os.close(os.open("file", os.O_RDONLY, dir_fd=deep))
 
+    def test_nor_is_a_directory_listed_through_one(self):
+        deep = self.inside("kit/lib/deep")
+        self.revoke("kit/lib")
+        with failing_with(self, errno.EACCES):
+            os.listdir(self.file.parent)
+        os.close(os.open(".", os.O_RDONLY, dir_fd=deep))
+
     def test_a_process_in_the_top_sees_its_removal(self):
         top = self.inside("kit")
         os.stat("lib/deep/file", dir_fd=top)

@@ -363,7 +363,10 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     if (request.answer_with(fuse_open_out{.fh = handle})) owner.listings[handle] = listing;
     return;
   }
-  const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request, const InodeRef& inode) {
+  const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request,
+                                               const InodeRef& inode) -> Result<void> {
+    if (WICK_TRY(has_lost_sealed_path(tree, inode)) && !tree.retries.is_retry(request, inode.get()))
+      return tree.retries.ask_for(request, inode.get());
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
     const uint64_t handle = new_handle(tree.inodes, request.thread());
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();

@@ -13,6 +13,10 @@ namespace wick::mount {
 // For a small file that nothing had fetched ahead. Never blocks.
 void fetch_siblings(Tree& tree, const Inode& file);
 
+// Linux keeps sealed names, so no lookup need have noticed that a directory on the way has gone or been
+// revoked.
+Result<bool> has_lost_sealed_path(Tree& tree, InodeRef inode);
+
 Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int flags);
 Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags);
 // For `mknod`: the file is published at once, empty.
