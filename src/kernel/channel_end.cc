@@ -46,11 +46,13 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
     next_probe_heard_ = number + 1;
     Writer out = add_frame(1 + sizeof(uint16_t));
     write_type(out, FrameType::fits).number(static_cast<uint16_t>(datagram.size()));
+    on_probe(datagram.size());
     return true;
   }
   Reader reader(view_of(text));
   const bool after_gap = number > arrived_.newest() + 1;
   arrived_.add(number);
+  ++packets_heard_;
   endpoint_.loss.on_packet(after_gap);
   last_heard_ = now();
   on_packet(read_timestamps(reader));
@@ -82,6 +84,7 @@ Timestamps ChannelEnd::read_timestamps(Reader& reader) {
   const Duration believed = round_trip_.add(between(echo, reading_at(last_heard_)), last_heard_);
   endpoint_.usual_round_trip = round_trip_.shortest();
   if (outflow_) outflow_->on_round_trip(believed);
+  on_round_trip(believed);
   return {*clock_to_echo_, echo};
 }
 
@@ -185,9 +188,7 @@ void ChannelEnd::send_gathered(bool more_follow) {
   // A nearly full packet is padded, because only full packets can be followed in a burst, and a burst costs
   // little more than one packet.
   if (more_follow && spare <= kMostPadding) out.zeros(spare);
-  const std::span bytes(reinterpret_cast<uint8_t*>(packet), out.position() - packet);
-  sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
-  const size_t size = bytes.size() + kTagSize;
+  const size_t size = seal(packet, number, out.position());
   endpoint_.add_to_burst(size);
   for (size_t copy = 1; copy < copies; ++copy) {
     packet = static_cast<char*>(std::memmove(endpoint_.next_packet(peer_), packet, size));
@@ -204,6 +205,12 @@ uint64_t ChannelEnd::write_header(char* packet, Instant now) {
   const uint64_t number = next_packet_++;
   write_prefix(packet, sends_, id_).number(number).number(reading_at(now)).number(echo);
   return number;
+}
+
+size_t ChannelEnd::seal(char* packet, uint64_t number, const char* end) const {
+  const std::span bytes(reinterpret_cast<uint8_t*>(packet), end - packet);
+  sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
+  return bytes.size() + kTagSize;
 }
 
 Outflow& ChannelEnd::outflow() {

@@ -53,6 +53,8 @@ class ChannelEnd : public Flushable {
   // Called after the frames of a packet that has overtaken another, which is most likely lost.
   virtual void on_gap() {}
   virtual void on_ack(const Ack& /*ack*/) {}
+  virtual void on_round_trip(Duration /*sample*/) {}
+  virtual void on_probe(size_t /*datagram*/) {}
   void acknowledge_soon();
   // The packet that the latest frame will go in, unless chunks overtake it.
   uint64_t gathering() const { return next_packet_; }
@@ -87,9 +89,13 @@ class ChannelEnd : public Flushable {
 
  private:
   friend class Outflow;
+  friend class RangeAnswerer;
+  friend class RangeReader;
 
   // Returns the number that it has given the packet.
   uint64_t write_header(char* packet, Instant now);
+  // Gives the size of the packet, with its tag.
+  size_t seal(char* packet, uint64_t number, const char* end) const;
   void earn_spare_copies(Instant now);
   bool take_spare_copy();
   size_t copies_of_gathered(Instant now);
@@ -114,6 +120,7 @@ class ChannelEnd : public Flushable {
   Instant last_heard_;
   RoundTrip round_trip_;
   uint64_t next_packet_ = 1;
+  uint64_t packets_heard_ = 0;
   uint64_t next_probe_ = kFirstProbe;
   uint64_t next_probe_heard_ = kFirstProbe;
   size_t gathered_size_ = 0;

@@ -27,6 +27,11 @@ struct Counters {
   int64_t& bytes_received = loop.counter("kernel_bytes_received_total");
   int64_t& retransmissions = loop.counter("kernel_retransmissions_total");
   int64_t& path_shrinks = loop.counter("kernel_path_shrinks_total");
+  int64_t& asks = loop.counter("kernel_asks_total");
+  int64_t& asks_repaired = loop.counter("kernel_asks_repaired_total");
+  int64_t& inquiries = loop.counter("kernel_inquiries_total");
+  int64_t& asks_answered = loop.counter("kernel_asks_answered_total");
+  int64_t& asks_handled = loop.counter("kernel_asks_handled_total");  // Those that needed a handler.
   int64_t& retries_deferred = loop.counter("kernel_retries_deferred_total");
   int64_t& calls_held = loop.counter("kernel_calls_held_total");
   int64_t& gaps_asked = loop.counter("kernel_gaps_asked_total");

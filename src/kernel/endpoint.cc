@@ -64,6 +64,13 @@ void Endpoint::send_chunks(Address to, ChunkBurst burst) {
   socket_->send_written(to, size, each, [burst = std::move(burst)](uint8_t* out) { burst.write(out); });
 }
 
+void Endpoint::send_cells(Address to, size_t size, size_t each) {
+  WICK_CHECK(burst_size_ == 0);
+  counters_.packets_sent += static_cast<int64_t>((size + each - 1) / each);
+  counters_.bytes_sent += static_cast<int64_t>(size);
+  socket_->send_many(to, as_octets(std::string_view(burst_.get(), size)), each);
+}
+
 void Endpoint::flush_all() {
   // Sending is half of a busy server's work, and only a busy one has this many packets ready at once.
   constexpr size_t kRush = 10;

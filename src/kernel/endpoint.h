@@ -67,6 +67,9 @@ class Endpoint {
   void add_to_burst(size_t size);
   void send_burst();
   void send_chunks(Address to, ChunkBurst burst);
+  // Cells are built there too, once any burst has left, and go in order as datagrams of `each` bytes.
+  std::span<char> room_for_cells() { return {burst_.get(), kMaxBurst * kSafeDatagram}; }
+  void send_cells(Address to, size_t size, size_t each);
 
   // Flushes once the ready threads have run, so that calls made together share a datagram.
   void flush_soon(Flushable& sender) {

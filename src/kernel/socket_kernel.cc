@@ -9,7 +9,7 @@ SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const Ker
                            std::optional<Label> label)
     : endpoint_(loop, std::make_unique<Bypasses>(loop, std::move(socket)), limits.versions),
       clock_check_(loop, [this](const Port& witness) { route_to(witness).ping(); }),
-      acceptor_(endpoint_, limits, [this](Instant now) { clock_check_.begin(now); }),
+      acceptor_(endpoint_, limits, clock_check_, [this](Instant now) { clock_check_.begin(now); }),
       client_{endpoint_, dynamic_cast<Bypasses&>(endpoint_.socket()), clock_check_, limits.packets_per_key,
               label},
       tidy_timer_(loop, [this] { tidy(); }),
@@ -40,6 +40,23 @@ std::unique_ptr<Listener> SocketKernel::listen(const PortKey& key) {
   std::unique_ptr<Listener> listener = acceptor_.listen(key);
   if (feeder_) feeder_->serve(acceptor_.inbox_of(key.port));
   return listener;
+}
+
+Result<RangeBytes> SocketKernel::read_range(const RangeRequest& request) {
+  Route& route = route_to(request.port);
+  const std::shared_ptr<ClientChannel> channel = route.working_channel(loop().now());
+  if (!channel || channel->version() < kFirstVersionWithRanges) return fail(Code::unavailable);
+  // The channel refers to its route, which lasts while it has a waiter.
+  Signal unheeded(loop());
+  RouteWaiter waiter(unheeded);
+  route.join(waiter);
+  return channel->ranges().read(request);
+}
+
+void SocketKernel::serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) {
+  const std::shared_ptr<Inbox> inbox = acceptor_.inbox_of(port);
+  inbox->ranges = std::move(source);
+  if (feeder_) feeder_->share_ranges(*inbox);
 }
 
 void SocketKernel::set_resolver(Resolver* resolver) {

@@ -21,9 +21,11 @@ class InboxFeeder {
 
   // For an inbox that has just been opened. It is fed from then on, even once it has closed.
   virtual void serve(std::shared_ptr<Inbox> inbox) = 0;
+  // One of those has been given another source of ranges.
+  virtual void share_ranges(const Inbox& inbox) = 0;
 };
 
-class SocketKernel final : public Kernel {
+class SocketKernel final : public Kernel, public Ranges {
  public:
   SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits,
                std::optional<Label> label);
@@ -40,6 +42,9 @@ class SocketKernel final : public Kernel {
   Result<Message> trans(const Capability& capability, Operation operation, Message request,
                         const CallOptions& options) override;
   std::unique_ptr<Listener> listen(const PortKey& key) override;
+
+  Result<RangeBytes> read_range(const RangeRequest& request) override;
+  void serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) override;
 
   void set_resolver(Resolver* resolver) override;
   void hint(const Port& port, Address address) override { route_to(port).hint(address); }

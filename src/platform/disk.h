@@ -19,6 +19,15 @@ namespace wick {
 // The order in which requests get a busy device. The first is for anything that is small and cannot wait.
 enum class DiskPriority : uint8_t { log, read, write, repair, scrub };
 
+// The part of a file that is in memory. Any system thread may use it, and it never waits for the device.
+class FilePages {
+ public:
+  virtual ~FilePages() = default;
+
+  // Nothing unless all of it is there.
+  virtual std::optional<Bytes> read(uint64_t offset, size_t size) const = 0;
+};
+
 // Errors are `no_space`, `not_found`, `corrupt` or `io`, or `unavailable` if too many requests of a later
 // priority are waiting. After a failed sync, what was written is unknown. Linux then keeps the pages that it
 // could not write as if it had, even for the next process, and later syncs succeed.
@@ -31,6 +40,9 @@ class DiskFile {
   virtual Result<Bytes> read(uint64_t offset, size_t size, DiskPriority priority = DiskPriority::log) = 0;
   // The same from the device itself, whatever Linux has cached, which stays there.
   virtual Result<Bytes> read_device(uint64_t offset, size_t size, DiskPriority priority) = 0;
+  // For reads of up to the file's present size. It expires when the file is closed, and may do so once it has
+  // grown. Never blocks.
+  virtual std::weak_ptr<const FilePages> pages() = 0;
   // Writes the pieces one after another. With `sync`, also syncs, in the same trip off the loop.
   virtual Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
                              DiskPriority priority = DiskPriority::log) = 0;

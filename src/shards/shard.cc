@@ -21,7 +21,7 @@ Shard::Shard(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& lim
       flush_(loop, [this] { flush(); }),
       report_(loop, [this] { report_counters(); }),
       endpoint_(loop, std::move(socket), limits.versions),
-      acceptor_(endpoint_, limits, [this](Instant now) { gathering().last_hello = now; }) {
+      acceptor_(endpoint_, limits, clock_check, [this](Instant now) { gathering().last_hello = now; }) {
   acceptor_.set_classifier(std::move(classifier));
   endpoint_.socket().set_receiver(std::bind_front(&Shard::receive, this));
 }
@@ -61,6 +61,7 @@ void Shard::accept(Answers answers) {
     inboxes_.back()->open_as_relay(opened.key, std::move(opened.stamp),
                                    std::bind_front(&Shard::answer_or_gather, this, port));
   }
+  for (auto& [port, source] : answers.ranges) inboxes_[port]->ranges = std::move(source);
   const Instant now = loop_.now();
   for (const auto& [call, when] : answers.taken)
     inboxes_[call.port]->on_taken_elsewhere(call.handle, when, now);

@@ -47,6 +47,7 @@ struct Answers {
   };
 
   std::vector<Opened> opened;
+  std::vector<std::pair<PortNumber, std::shared_ptr<kernel::RangeSource>>> ranges;
   std::vector<Taken> taken;
   std::vector<Reply> replies;
 };

@@ -79,6 +79,13 @@ void Shards::serve(std::shared_ptr<kernel::Inbox> inbox) {
   inboxes_.push_back(std::move(inbox));
 }
 
+void Shards::share_ranges(const kernel::Inbox& inbox) {
+  const auto served = std::ranges::find(inboxes_, &inbox, &std::shared_ptr<kernel::Inbox>::get);
+  WICK_CHECK(served != inboxes_.end());
+  for (ShardRelay& relay : relays_)
+    relay.gathering().ranges.emplace_back(served - inboxes_.begin(), inbox.ranges);
+}
+
 void Shards::accept(ShardRelay& relay, Requests requests) {
   relay.shard->on_received();
   if (requests.last_hello) clock_check_.begin(*requests.last_hello);

@@ -21,6 +21,7 @@ class Shards final : public kernel::InboxFeeder {
   ~Shards() override;
 
   void serve(std::shared_ptr<kernel::Inbox> inbox) override;
+  void share_ranges(const kernel::Inbox& inbox) override;
 
  private:
   class ShardRelay final : public kernel::Relay {

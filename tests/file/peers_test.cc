@@ -115,6 +115,8 @@ TEST_P(PeersOnAnySeed, ATileFromAPeerTakesOneRoundTrip) {
       return (cluster.loop().now() - started) / 10ms;
     };
     const int64_t from_holders = time_for_tiles("w0");
+    // The holders are told by then.
+    cluster.loop().sleep_for(300ms);
     const int64_t served = cluster.world().total("file_bytes_served_total");
     EXPECT_LT(time_for_tiles("w1"), from_holders + 10);
     EXPECT_LT(cluster.world().total("file_bytes_served_total") - served, served / 20);

@@ -27,6 +27,8 @@ class TilesFromPeers : public testing::TestWithParam<uint64_t> {
                     saved_.data.substr(offset_of(tile), kTile));
       }
     });
+    // The holders are told by then.
+    cluster_.loop().sleep_for(300ms);
   }
 
   files::OpenFile file() const { return must(files::OpenFile::from(saved_.file)); }

@@ -18,9 +18,13 @@ class RawPeer {
   }
 
   void connect(const Port& port, Address server) {
-    handshake_.emplace(endpoint_.take_ephemeral(), port);
-    endpoint_.send(server, handshake_->hello());
+    prepare_hello(port);
+    send_hello(server);
   }
+  std::string prepare_hello(const Port& port) {
+    return std::string(handshake_.emplace(endpoint_.take_ephemeral(), port).hello());
+  }
+  void send_hello(Address server) { endpoint_.send(server, handshake_->hello()); }
   // Welcomes whoever greets it, whatever port they ask for.
   void serve(const PortKey& key) { key_ = key; }
 

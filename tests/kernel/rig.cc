@@ -54,6 +54,7 @@ void Rig::serve(sim::Machine& machine, const Serving& serving) {
                                                    sim::loop_sets(loop), serving.limits)
                             .value();
     const auto listener = kernel->listen(serving.key);
+    if (serving.ranges) kernel::Ranges::of(*kernel)->serve_ranges(serving.key.port, serving.ranges);
     kernel->favour(serving.favoured);
     if (serving.durable) listener->set_stamp(0);
     Threads threads(loop);

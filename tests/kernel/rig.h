@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "kernel/ranges/ranges.h"
 #include "platform/sim/world.h"
 #include "wick/kernel.h"
 #include "wick/threads.h"
@@ -34,6 +35,7 @@ struct Serving {
   // Setting it stops the server cleanly.
   const bool* stop = nullptr;
   size_t shards = 0;
+  std::shared_ptr<kernel::RangeSource> ranges = nullptr;
 };
 
 // A resolver that answers from a list, as a locate service would.

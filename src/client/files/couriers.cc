@@ -1,6 +1,7 @@
 #include "client/files/couriers.h"
 
 #include "client/files/hash_tree.h"
+#include "client/files/leaf_hashes.h"
 #include "client/locate/call_classes.h"
 #include "client/locate/locator.h"
 #include "client/locate/server_addresses.h"
@@ -37,9 +38,20 @@ class FarKernel final : public Resolver, public kernel::ServerList {
     const auto shown = passes_.emplace(options.to.value_or(capability.port), pass);
     const Finally ended([&] {
       passes_.erase(shown);
-      if (!counters_timer_.running()) counters_timer_.start(kernel_->loop().now() + kCountersPeriod);
+      report_counters_soon();
     });
     return kernel_->trans(capability, operation, std::move(request), options);
+  }
+
+  Result<Couriers::Hashed> read_range(const kernel::RangeRequest& request, std::optional<Address> address) {
+    const Result<kernel::RangeBytes> answer = kernel::Ranges::of(*kernel_)->read_range(request);
+    report_counters_soon();
+    if (answer) return Couriers::Hashed{*answer, leaf_hashes_of(answer->bulk)};
+    if (answer.error().code == Code::unavailable) {
+      if (address) kernel_->hint(request.port, *address);
+      kernel_->warm(request.port);
+    }
+    return fail(answer.error());
   }
 
  private:
@@ -55,6 +67,10 @@ class FarKernel final : public Resolver, public kernel::ServerList {
   std::optional<Urgency> class_of(const Capability& capability, Operation operation,
                                   const Capability* pass) const override {
     return class_of_call(capability, operation, pass);
+  }
+
+  void report_counters_soon() {
+    if (!counters_timer_.running()) counters_timer_.start(kernel_->loop().now() + kCountersPeriod);
   }
 
   void report_counters() {
@@ -100,6 +116,10 @@ class Couriers::Courier final : public Kernel {
     return out_.call([=, this, request = std::move(request), servers = std::move(servers)]() mutable {
       return far_->trans(capability, operation, std::move(request), options, pass, std::move(servers));
     });
+  }
+  Result<Hashed> read_range(const kernel::RangeRequest& request, std::optional<Address> address) {
+    ++loop().counter("file_courier_ranges_total");
+    return out_.call([=, this] { return far_->read_range(request, address); });
   }
   void hint(const Port& port, Address address) override {
     loops_.post(index_, [=, this] { far_->kernel().hint(port, address); });
@@ -154,6 +174,14 @@ Kernel& Couriers::kernel_for(size_t lane, size_t bytes, size_t expected) {
   // Couriers only add speed, so a node that has run out of descriptors does without them.
   if (!loops_ && !start()) return session_.kernel();
   return *couriers_[lane % count_];
+}
+
+Result<Couriers::Hashed> Couriers::read_range(const kernel::RangeRequest& request,
+                                              std::optional<Address> address) {
+  if (count_ == 0 || (!loops_ && !start())) return fail(Code::unavailable);
+  // There are many peers, so each has a channel to only one.
+  return couriers_[(address ? std::hash<Port>()(request.port) : ranges_read_++) % count_]->read_range(
+      request, address);
 }
 
 Result<void> Couriers::start() {

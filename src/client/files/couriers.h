@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "kernel/ranges/ranges.h"
 #include "platform/loop_set.h"
 #include "wick/session.h"
 
@@ -25,6 +26,14 @@ class Couriers {
   // channels.
   Kernel& kernel_for(size_t lane, size_t bytes, size_t expected);
 
+  struct Hashed {
+    kernel::RangeBytes answer;
+    Bytes leaf_hashes;  // Of its bulk.
+  };
+  // Has a courier read the range and hash it. It gives `unavailable` if there is none, or
+  // while that one opens its channel. A peer's port needs an address.
+  Result<Hashed> read_range(const kernel::RangeRequest& request, std::optional<Address> address);
+
  private:
   class Courier;
 
@@ -32,6 +41,7 @@ class Couriers {
 
   Session& session_;
   size_t count_ = 0;
+  size_t ranges_read_ = 0;
   LoopSet::Maker make_loops_;
   std::unique_ptr<LoopSet> loops_;
   std::vector<std::unique_ptr<Courier>> couriers_;

@@ -41,8 +41,10 @@ Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher&
       hasher_(hasher),
       couriers_(couriers),
       storage_(session.kernel()),
-      pool_(session.options().serve_peers ? std::make_unique<Pool>(session, chunks, holders, couriers)
-                                          : nullptr),
+      ranges_(session.kernel(), couriers),
+      pool_(session.options().serve_peers
+                ? std::make_unique<Pool>(session, chunks, holders, couriers, ranges_)
+                : nullptr),
       background_(loop_) {}
 
 Result<Bytes> Fetcher::get(const OpenFile& file, Position position, Duration timeout, Instant finish_by) {
@@ -186,9 +188,10 @@ Result<bool> Fetcher::is_right(Wanted& wanted, const Pool::Sent& sent) {
   const Bytes& bytes = sent.bytes;
   if (bytes.size() != wanted.size()) return false;
   const Hash expected = WICK_TRY(hash_above(wanted, wanted.position));
-  if (wanted.is_part())
-    return wanted.proof.admits(expected, std::countr_zero(wanted.leaves), bytes, sent.leaf_hashes);
-  return hasher_.hash(bytes) == expected;
+  if (!wanted.is_part()) return hasher_.hash(bytes) == expected;
+  const Bytes found = sent.own_hashes.empty() ? leaf_hashes_of(bytes) : sent.own_hashes;
+  return wanted.proof.admits(expected, std::countr_zero(wanted.leaves), found.view(),
+                             sent.leaf_hashes.view());
 }
 
 Result<void> Fetcher::accept(Wanted& wanted, const Pool::Sent& sent) {
@@ -246,7 +249,28 @@ proto::StorageStub Fetcher::stub_for(const Candidate& holder, size_t lane, size_
   return proto::StorageStub(couriers_.kernel_for(kCopies * holder.server + lane, bytes, hasher_.expected()));
 }
 
+Result<void> Fetcher::by_range(Wanted& wanted, const Candidate& holder) {
+  const Instant started = loop_.now();
+  const PartRanges::Answer answer = WICK_TRY(ranges_.from_holder(
+      holder.server, holder.port,
+      {wanted.file, wanted.position.index, wanted.leaves, wanted.request.wants_leaf_hashes(),
+       !wanted.is_prefetch, deadline_of(wanted), wanted.finish_by}));
+  holders_.read_patience().learn(loop_.now() - started, wanted.size());
+  holders_.heard_from(holder.port);
+  wanted.proof.trust(answer.leaf_digest.view());
+  return accept_from(holder, wanted, {answer.bytes, answer.leaf_hashes, answer.own_hashes});
+}
+
 Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
+  const bool has_keys = ranges_.keys_at(holder.server, wanted.file).has_value();
+  if (has_keys && wanted.is_part() && wanted.request.offer().port().empty()) {
+    Result<void> read = by_range(wanted, holder);
+    if (read || (read.error().code != Code::unavailable && read.error().code != Code::denied)) return read;
+  }
+  if (wanted.file.size > kChunkSize && (wanted.is_part() || wanted.position.level > 0)) {
+    wanted.request.mutable_keys_for()->set_root(std::string(view_of(wanted.file.content.root)));
+    wanted.request.mutable_keys_for()->set_size(wanted.file.size);
+  }
   const size_t copy = holder.server == wanted.file.content.places[0] ? 0 : 1;
   // One channel is limited by a core at each end, so a large file has two to each holder.
   const size_t stripe = wanted.file.size >= kLeastStripedSize ? wanted.position.index / kCopies % 2 : 0;
@@ -254,8 +278,11 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
   Bytes bytes;
   const Instant started = loop_.now();
   const Via via{.deadline = deadline_of(wanted), .reply_bulk = &bytes, .stretch_until = wanted.finish_by};
-  proto::ReadReply reply = WICK_TRY(
-      stub_for(holder, copy + kCopies * stripe, wanted.size()).read({holder.port}, wanted.request, via));
+  // Ranges go on the channel of the node's own kernel, which only a call opens.
+  proto::StorageStub stub =
+      wanted.is_part() ? storage_ : stub_for(holder, copy + kCopies * stripe, wanted.size());
+  proto::ReadReply reply = WICK_TRY(stub.read({holder.port}, wanted.request, via));
+  ranges_.keep_keys(holder.server, wanted.file, reply.keys());
   holders_.read_patience().learn(loop_.now() - started, wanted.size());
   holders_.heard_from(holder.port);
   wanted.proof.trust(reply.leaf_digest());
@@ -270,7 +297,11 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
     if (outcome.error_code() != 0)
       return fail(static_cast<Code>(outcome.error_code()), outcome.error_message());
   }
-  Result<void> accepted = accept(wanted, {bytes, std::move(*reply.mutable_leaf_hashes())});
+  return accept_from(holder, wanted, {bytes, Bytes(std::move(*reply.mutable_leaf_hashes()))});
+}
+
+Result<void> Fetcher::accept_from(const Candidate& holder, Wanted& wanted, const Pool::Sent& sent) {
+  Result<void> accepted = accept(wanted, sent);
   if (!accepted && accepted.error().code == Code::corrupt) {
     background_.spawn([this, complaint = wanted.request, holder, deadline = deadline_of(wanted)]() mutable {
       complaint.set_complaint(true);
@@ -339,7 +370,7 @@ Result<Pool::Source> Fetcher::from_pool(Wanted& wanted) {
     return std::move(wanted.advice);
   };
   return pool_->fetch({wanted.file, wanted.position.index, wanted.is_part() ? wanted.leaves : kAllLeaves,
-                       wanted.proof, [&] { return deadline_of(wanted); }, from_holders,
+                       !wanted.is_prefetch, wanted.proof, [&] { return deadline_of(wanted); }, from_holders,
                        [&](const Pool::Sent& sent) { return accept(wanted, sent); }});
 }
 

@@ -54,6 +54,8 @@ class Fetcher {
   Result<Hash> hash_above(const Wanted& wanted, Position position);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
+  Result<void> by_range(Wanted& wanted, const Candidate& holder);
+  Result<void> accept_from(const Candidate& holder, Wanted& wanted, const Pool::Sent& sent);
   Result<Places> ask_catalogue(const Wanted& wanted, Bytes& carried);
   Result<void> from_new_places(Wanted& wanted, const Places& tried);
   Result<Pool::Source> from_pool(Wanted& wanted);
@@ -69,6 +71,7 @@ class Fetcher {
   Hasher& hasher_;
   Couriers& couriers_;
   proto::StorageStub storage_;
+  PartRanges ranges_;
   std::unordered_map<uint64_t, Places> moved_;  // By object: where the catalogue last said the copies are.
   std::unordered_map<uint64_t, std::shared_ptr<std::optional<Places>>> questions_;  // Open ones, by object.
   Signal question_ended_{loop_};

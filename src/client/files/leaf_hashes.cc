@@ -21,11 +21,12 @@ void PartProof::trust(std::string_view digest) {
   if (Hash hash; copy_exactly(digest, hash)) digest_ = hash;
 }
 
-bool PartProof::admits(const Hash& chunk, size_t first_leaf, const Bytes& bytes, std::string_view offered) {
+bool PartProof::admits(const Hash& chunk, size_t first_leaf, std::string_view found,
+                       std::string_view offered) {
   if (hashes_.empty() && leaf_digest_of(chunk, offered) != digest_) return false;
   Bytes hashes = hashes_.empty() ? Bytes(std::string(offered)) : hashes_;
   // The fault may be in the hashes, and then they must not condemn the next holder's bytes.
-  if (!hashes.slice(first_leaf * sizeof(Hash)).view().starts_with(leaf_hashes_of(bytes).view())) return false;
+  if (!hashes.slice(first_leaf * sizeof(Hash)).view().starts_with(found)) return false;
   hashes_ = std::move(hashes);
   return true;
 }

@@ -26,9 +26,9 @@ class PartProof {
   bool can_judge() const { return digest_ || !hashes_.empty(); }
   const Bytes& hashes() const { return hashes_; }
 
-  // Whether these are the chunk's bytes from that leaf on. `offered` is what their sender says the hashes
-  // are.
-  bool admits(const Hash& chunk, size_t first_leaf, const Bytes& bytes, std::string_view offered);
+  // Whether leaves with the hashes `found` are the chunk's from that leaf on. `offered` is what their sender
+  // says all its hashes are.
+  bool admits(const Hash& chunk, size_t first_leaf, std::string_view found, std::string_view offered);
 
  private:
   std::optional<Hash> digest_;

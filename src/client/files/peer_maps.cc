@@ -45,7 +45,7 @@ std::string_view PeerMaps::leaf_digest(const Spot& spot) const {
 }
 
 void PeerMaps::update(const Spot& spot, const proto::PeerMap& changes) {
-  if (changes.parts().empty()) return;
+  if (changes.version() == 0) return;
   for (; entries_ + regions_.size() > kMostEntries; oldest_first_.pop_front())
     entries_ -= regions_.extract(oldest_first_.front()).mapped().entries;
   const auto [found, is_new] = regions_.try_emplace(key_of(spot));
@@ -89,6 +89,15 @@ void PeerMaps::tell_gains(const Spot& spot, proto::PeerOffer& offer) {
     gained.set_chunk(chunk);
     gained.set_leaves(leaves);
   }
+}
+
+void PeerMaps::drop(const Spot& spot, const Peer& peer) {
+  if (chunk_at(spot) == nullptr) return;
+  Region& region = regions_[key_of(spot)];
+  const size_t dropped = std::erase_if(region.chunks[spot.chunk % kChunksInRegion].parts,
+                                       [&](const auto& part) { return part.second.port == peer.port; });
+  region.entries -= dropped;
+  entries_ -= dropped;
 }
 
 void PeerMaps::doubt(const Spot& spot) {

@@ -19,6 +19,10 @@ inline constexpr uint64_t kChunksInRegion = 128;
 // With one read.
 inline constexpr int kMostEvictionsTold = 32;
 inline constexpr size_t kMostGainsTold = 32;
+// With one call of `Tell`.
+inline constexpr size_t kMostRegionsTold = 32;
+// In place of a map's version, it asks for no map.
+inline constexpr uint64_t kNoMap = UINT64_MAX;
 
 struct Peer {
   Port port;
@@ -43,6 +47,8 @@ class PeerMaps {
   void update(const Spot& spot, const proto::PeerMap& changes);
   // The region's map has proved wrong, so all of it is asked for again.
   void doubt(const Spot& spot);
+  // That peer is not guessed for the chunk again, until a map says so.
+  void drop(const Spot& spot, const Peer& peer);
 
   // The holder hears what this node has taken from peers with its next read in the same region.
   void note_gain(const Spot& spot, Leaves leaves);

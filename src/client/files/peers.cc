@@ -17,14 +17,24 @@ constexpr Duration kServeTime = 10s;
 // A caller that is refused asks another peer or a holder, so it is not kept waiting through an election.
 constexpr Duration kVerdictPatience = 500ms;
 
+std::unexpected<Error> lacking() { return fail(Code::io, "this peer does not have the chunk"); }
+
 }  // namespace
 
 Peers::Peers(Session& session, ChunkCache& chunks)
     : PeerCacheService(Mint({})),
       session_(session),
       chunks_(chunks),
-      server_(session.kernel(), PortKey::from_secret(random_secret(session.loop()))) {
+      secret_(random_secret(session.loop())),
+      server_(session.kernel(), PortKey::from_secret(secret_)) {
   server_.add(*this);
+  // A node with peers has no shards, so nothing uses this source after it has been withdrawn.
+  if (kernel::Ranges* ranges = kernel::Ranges::of(session.kernel()))
+    ranges->serve_ranges(port(), {std::shared_ptr<void>(), static_cast<RangeSource*>(this)});
+}
+
+Peers::~Peers() {
+  if (kernel::Ranges* ranges = kernel::Ranges::of(session_.kernel())) ranges->serve_ranges(port(), nullptr);
 }
 
 std::optional<std::string> Peers::share(const OpenFile& file) {
@@ -33,8 +43,8 @@ std::optional<std::string> Peers::share(const OpenFile& file) {
   const Hash hash =
       sha256(fmt::format("peer name {} {}{}", file.size, reader->wire(), view_of(file.content.root)));
   std::string name(view_of(hash));
-  const auto [entry, is_new] = shared_.try_emplace(name, file);
-  if (is_new) oldest_first_.push_back(name);
+  const auto [entry, is_new] = shared_.try_emplace(range_key_from(name), file);
+  if (is_new) oldest_first_.push_back(entry->first);
   if (shared_.size() > kMaxSharedFiles) {
     by_object_.erase(shared_.extract(oldest_first_.front()).mapped().capability.object);
     oldest_first_.pop_front();
@@ -50,13 +60,13 @@ const OpenFile* Peers::shared(uint64_t object) const {
 
 void Peers::note_taken(size_t bytes) { ration_.earn(kGivenForEachTaken * bytes, session_.loop().now()); }
 
-bool Peers::may_serve(const Call& call, const OpenFile& file) {
+bool Peers::may_serve(const std::optional<Capability>& pass, const OpenFile& file) {
   Permits& permits = session_.permits();
   const Instant deadline = session_.loop().now() + kVerdictPatience;
   const std::shared_ptr<void> leases_wanted = session_.leases().expect_use();
-  return call.pass && parallel_for(session_.loop(), 2, 2, [&](size_t which) {
+  return pass && parallel_for(session_.loop(), 2, 2, [&](size_t which) {
            return which == 0 ? permits.check(file.capability, ObjectKind::file, kRead, deadline)
-                             : permits.check_visitor(*call.pass, port(), deadline,
+                             : permits.check_visitor(*pass, port(), deadline,
                                                      Permits::Visitors::users_and_processors);
          });
 }
@@ -71,8 +81,8 @@ Bytes Peers::leaf_hashes_at(const ChunkKey& key, size_t chunk_size) {
 }
 
 Result<proto::PeerReply> Peers::fetch(Call& call, const proto::PeerRequest& request) {
-  const auto lacking = [] { return fail(Code::io, "this peer does not have the chunk"); };
-  const auto found = shared_.find(request.name());
+  const auto found =
+      request.name().size() == sizeof(Hash) ? shared_.find(range_key_from(request.name())) : shared_.end();
   if (found == shared_.end()) return lacking();
   const OpenFile file = found->second;
   if (request.index() >= file.shape().count(0)) return lacking();
@@ -81,18 +91,73 @@ Result<proto::PeerReply> Peers::fetch(Call& call, const proto::PeerRequest& requ
                           .within({0, file.shape().size_at(key.position)});
   std::optional<Bytes> bytes = chunks_.find_part(key, part.begin, part.size(), ChunkCache::Use::peers);
   // The verdicts come while the bytes do, and are checked again since the wait may have been long.
-  if (!bytes && request.waits() && chunks_.expected(key) != 0 && may_serve(call, file)) {
+  if (!bytes && request.waits() && chunks_.expected(key) != 0 && may_serve(call.pass, file)) {
     bytes = chunks_.await_part(key, part.begin, part.size(), session_.loop().now() + kServeTime,
                                ChunkCache::Use::peers);
   }
   proto::PeerReply reply;
   if (bytes && request.wants_leaf_hashes())
     reply.set_leaf_hashes(std::string(leaf_hashes_at(key, file.shape().size_at(key.position)).view()));
-  if (!bytes || !may_serve(call, file) || !ration_.spend(bytes->size(), session_.loop().now()))
+  if (!bytes || !may_serve(call.pass, file) || !ration_.spend(bytes->size(), session_.loop().now()))
     return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
+  if (call.version >= kernel::kFirstVersionWithRanges) {
+    const RangeKey ticket = range_key_from(view_of(derive_secret(secret_, "ticket " + call.pass->wire())));
+    passes_[ticket] = *call.pass;
+    reply.set_ticket(std::string(view_of(ticket)));
+  }
   return reply;
+}
+
+// Whether `Permits` would find it valid with no call.
+bool Peers::has_verdict(const Capability& capability) {
+  return session_.permits().known(capability) &&
+         session_.leases().use(group_of(capability.object)) > session_.loop().now();
+}
+
+std::optional<kernel::RangeBytes> Peers::read_at_once(Loop& /*loop*/, const kernel::RangeQuery& query) {
+  const std::optional<PartSubject> part = PartSubject::parse(query.subject);
+  const Capability* pass = part ? passes_.find(part->keys.caller) : nullptr;
+  const auto found = pass != nullptr ? shared_.find(part->keys.file) : shared_.end();
+  if (found == shared_.end()) return std::nullopt;
+  const Capability& capability = found->second.capability;
+  if (kind_of(capability.object) != ObjectKind::file || !has_verdict(*pass) || !has_verdict(capability))
+    return std::nullopt;
+  return give(found->second, *part, query.span);
+}
+
+Result<proto::Nothing> Peers::read_range(Call& call, const proto::Nothing& /*request*/) {
+  const auto [part, span] = WICK_TRY(parse_range_call(call.message.bulk));
+  const Capability* pass = passes_.find(part.keys.caller);
+  const auto found = shared_.find(part.keys.file);
+  if (pass == nullptr || found == shared_.end()) return lacking();
+  const OpenFile file = found->second;
+  const auto bytes = may_serve(*pass, file) ? give(file, part, span) : std::nullopt;
+  if (!bytes) return lacking();
+  call.reply_bulk = joined(*bytes);
+  return proto::Nothing();
+}
+
+std::optional<kernel::RangeBytes> Peers::give(const OpenFile& file, const PartSubject& part,
+                                              kernel::RangeSpan span) {
+  const auto cut = part.cut(file.shape(), span);
+  if (!cut) return std::nullopt;
+  const ChunkKey key = file.key({0, part.chunk});
+  kernel::RangeBytes answer;
+  if (cut->of_chunk.size() > 0) {
+    answer.bulk = chunks_.find_part(key, cut->of_chunk.begin, cut->of_chunk.size(), ChunkCache::Use::peers)
+                      .value_or(Bytes());
+  }
+  if (cut->of_proof.size() > 0 && answer.bulk.size() == cut->of_chunk.size()) {
+    const Bytes hashes = leaf_hashes_at(key, file.shape().size_at(key.position));
+    answer.head = Bytes(std::string(sizeof(Hash), '\0').append(hashes.view()))
+                      .slice(cut->of_proof.begin, cut->of_proof.size());
+  }
+  if (answer.size() != span.size() || !ration_.spend(answer.bulk.size(), session_.loop().now()))
+    return std::nullopt;
+  session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(answer.bulk.size());
+  return answer;
 }
 
 }  // namespace wick::files

@@ -12,13 +12,16 @@
 
 #include "client/files/byte_ration.h"
 #include "client/files/open_file.h"
+#include "client/files/range_subject.h"
+#include "platform/recent_map.h"
 #include "protocol/file.wick.h"
 
 namespace wick::files {
 
-class Peers : private proto::PeerCacheService {
+class Peers : private proto::PeerCacheService, private kernel::RangeSource {
  public:
   Peers(Session& session, ChunkCache& chunks);
+  ~Peers() override;
 
   const Port& port() const { return server_.port(); }
   // Starts serving the file's chunks, and returns its name among peers. Nothing if it cannot be shared.
@@ -34,14 +37,23 @@ class Peers : private proto::PeerCacheService {
   Result<proto::PeerReply> fetch(Call& call, const proto::PeerRequest& request) override;
   Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
 
+  Result<proto::Nothing> read_range(Call& call, const proto::Nothing& request) override;
+  std::optional<kernel::RangeBytes> read_at_once(Loop& loop, const kernel::RangeQuery& query) override;
+  Operation operation() const override { return kReadRangeCall; }
+
   Bytes leaf_hashes_at(const ChunkKey& key, size_t chunk_size);
-  bool may_serve(const Call& call, const OpenFile& file);
+  bool may_serve(const std::optional<Capability>& pass, const OpenFile& file);
+  bool has_verdict(const Capability& capability);
+  std::optional<kernel::RangeBytes> give(const OpenFile& file, const PartSubject& part,
+                                         kernel::RangeSpan span);
 
   Session& session_;
   ChunkCache& chunks_;
-  std::unordered_map<std::string, OpenFile> shared_;
+  Secret secret_;
+  RecentMap<RangeKey, Capability, FirstWord> passes_{1 << 13};  // By ticket. Each was once found valid.
+  std::unordered_map<RangeKey, OpenFile, FirstWord> shared_;    // By the start of the name.
   std::unordered_map<uint64_t, const OpenFile*> by_object_;
-  std::deque<std::string> oldest_first_;
+  std::deque<RangeKey> oldest_first_;
   ByteRation ration_{8ns, 2s};  // About 125 MB/s, with bursts of 256 MB.
   Server server_;
 };

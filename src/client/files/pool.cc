@@ -16,6 +16,9 @@ constexpr int kPatiencesInLimit = 8;
 // Among many readers, more chunks in flight than this only lengthen the peers' queues.
 constexpr size_t kChunksInACrowd = 32;
 constexpr uint64_t kLeastStreamedSize = 8 << 20;
+constexpr Duration kTimeForATrip = 200ms;
+constexpr int kTripsInABurst = 64;
+constexpr size_t kMostMeetings = 4;           // At once.
 constexpr size_t kMostEvictionsNoted = 4096;  // For each holder.
 
 ServerId tracker_of(const OpenFile& file, uint64_t chunk) {
@@ -45,7 +48,14 @@ class Pool::Search {
     }
     if (read_.leaves != kAllLeaves && !offer_.is_hurried()) start_guess();
     if (has_guessed_ && guess_is_enough()) return Source::peer;
-    pool_.complete_offer(spot_, offer_);
+    if (may_skip_tracker()) {
+      WICK_TRY(read_.from_holders({}));
+      note_gain(Source::holder);
+      return Source::holder;
+    }
+    pool_.introduce(spot_.holder, offer_);
+    offer_.set_chunk(spot_.chunk);
+    pool_.maps_.tell_gains(spot_, offer_);
     const proto::PeerAdvice advice = WICK_TRY(read_.from_holders(offer_));
     pool_.maps_.update(spot_, advice.map());
     if (advice.peers().empty()) return Source::holder;
@@ -61,6 +71,48 @@ class Pool::Search {
     return {.port = peer.port, .kind = Candidate::Kind::peer};
   }
 
+  bool has_keys_at(ServerId holder) const {
+    return read_.leaves != kAllLeaves && pool_.ranges_.keys_at(holder, read_.file);
+  }
+
+  // A failed guess, a new peer or a missing map is a reason to take the way of calls, but only so often.
+  // Otherwise an overload would send ever more reads to the holders' first loops.
+  bool affords_trip() { return has_trip_ = has_trip_ || pool_.trips_to_trackers_.spend(1, loop_.now()); }
+
+  bool may_skip_tracker() {
+    if (!has_guessed_ && has_keys_at(spot_.holder) && pool_.maps_.version(spot_) != 0) return true;
+    const auto has_keys = std::bind_front(&Search::has_keys_at, this);
+    if (std::ranges::none_of(read_.file.content.places, has_keys) || affords_trip()) return false;
+    if (has_guessed_) pool_.maps_.drop(spot_, peers_.front());
+    return true;
+  }
+
+  // Without keys, as from an earlier release, the holder hears of it with the next read there.
+  void note_gain(Source source) {
+    if (const std::optional<RangeKeys> keys = pool_.ranges_.keys_at(spot_.holder, read_.file)) {
+      pool_.teller_.note_gain(spot_, read_.leaves, *keys, source == Source::holder);
+    } else {
+      pool_.maps_.note_gain(spot_, read_.leaves);
+    }
+  }
+
+  // A first call to a peer waits for a channel and a verdict, so a busy reader makes it on the side.
+  void meet(const Peer& peer) {
+    if (pool_.meetings_.size() >= kMostMeetings || !pool_.meeting_.insert(peer.port).second) return;
+    proto::PeerRequest request = request_;
+    request.set_leaves(read_.leaves & -read_.leaves);
+    request.clear_wants_leaf_hashes();
+    pool_.meetings_.spawn([&pool = pool_, peer, request] {
+      const Finally met([&] { pool.meeting_.erase(peer.port); });
+      Kernel& kernel = pool.session_.kernel();
+      kernel.hint(peer.port, peer.address);
+      const auto reply =
+          proto::PeerCacheStub(kernel).fetch({peer.port}, request, {pool.loop_.now() + kLeastPatience});
+      if (reply) pool.ranges_.keep_ticket(peer.port, reply->ticket());
+      if (!reply && reply.error().code != Code::io) pool.holders_.shun(peer.port);
+    });
+  }
+
   // The peer does not wait for what it lacks, since only a holder can tell that it is not waiting for this
   // node.
   void start_guess() {
@@ -68,6 +120,8 @@ class Pool::Search {
     const std::optional<Peer> peer = pool_.maps_.guess(spot_, read_.leaves);
     if (!peer) return;
     if (pool_.holders_.suspected(candidate_for(*peer))) return offer_.set_map_version(0);
+    if (has_keys_at(spot_.holder) && !pool_.ranges_.has_met(peer->port) && !affords_trip())
+      return meet(*peer);
     read_.proof.trust(pool_.maps_.leaf_digest(spot_));
     peers_.push_back(*peer);
     has_guessed_ = true;
@@ -84,6 +138,10 @@ class Pool::Search {
                                          pool_.holders_.read_patience().for_bytes(0));
     const Instant until = std::min(loop_.now() + patience, read_.deadline());
     const std::shared_ptr<void> leases_wanted = pool_.session_.leases().expect_use();
+    // A guess that is given up would otherwise never show how slow peers have become.
+    const Finally timed([&] {
+      if (!guessed_ && loop_.now() >= until) pool_.peer_time_.add(patience, loop_.now());
+    });
     if (!pool_.session_.permits().check(read_.file.capability, ObjectKind::file, kRead, until) ||
         !guess_answered_.wait_for([&] { return guessed_.has_value(); }, until) || !*guessed_)
       return false;
@@ -92,7 +150,7 @@ class Pool::Search {
       return false;
     }
     ++loop_.counter("file_reads_without_holder_total");
-    pool_.maps_.note_gain(spot_, read_.leaves);
+    note_gain(Source::peer);
     return true;
   }
 
@@ -126,15 +184,32 @@ class Pool::Search {
   }
 
   Result<Sent> ask(const Peer& peer, const proto::PeerRequest& request) {
+    const Instant asked = loop_.now();
+    Result<Sent> sent =
+        read_.leaves != kAllLeaves && !request.waits() ? by_range(peer, request) : fail(Code::unavailable);
+    if (!sent && sent.error().code == Code::unavailable) sent = by_call(peer, request);
+    if (sent) pool_.peer_time_.add(loop_.now() - asked, loop_.now());
+    return sent;
+  }
+
+  Result<Sent> by_range(const Peer& peer, const proto::PeerRequest& request) {
+    const auto answer =
+        pool_.ranges_.from_peer(peer, request.name(),
+                                {read_.file, read_.chunk, read_.leaves, request.wants_leaf_hashes(),
+                                 read_.is_awaited, read_.deadline()});
+    if (!answer) return fail(answer.error().code == Code::denied ? Code::io : answer.error().code);
+    return Sent{answer->bytes, answer->leaf_hashes, answer->own_hashes};
+  }
+
+  Result<Sent> by_call(const Peer& peer, const proto::PeerRequest& request) {
     Kernel& kernel = pool_.couriers_.kernel_for(std::hash<Port>()(peer.port), is_stream() ? kChunkSize : 0,
                                                 kChunksInACrowd * kChunkSize);
     kernel.hint(peer.port, peer.address);
     Bytes bytes;
-    const Instant asked = loop_.now();
     proto::PeerReply reply = WICK_TRY(proto::PeerCacheStub(kernel).fetch(
         {peer.port}, request, {.deadline = read_.deadline(), .reply_bulk = &bytes}));
-    pool_.peer_time_.add(loop_.now() - asked, loop_.now());
-    return Sent{std::move(bytes), std::move(*reply.mutable_leaf_hashes())};
+    pool_.ranges_.keep_ticket(peer.port, reply.ticket());
+    return Sent{std::move(bytes), Bytes(std::move(*reply.mutable_leaf_hashes()))};
   }
 
   Result<void> from_peer(const Peer& peer) {
@@ -173,20 +248,23 @@ class Pool::Search {
   proto::PeerOffer offer_;
   std::vector<Peer> peers_;   // Best first.
   bool has_guessed_ = false;  // The first has been asked already, and the race has yet to look at its answer.
+  bool has_trip_ = false;
   std::optional<Result<Sent>> guessed_;
   Source source_ = Source::holder;
   Signal guess_answered_{loop_};
   Threads guessing_{loop_};
 };
 
-Pool::Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers)
+Pool::Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers, PartRanges& ranges)
     : session_(session),
       loop_(session.loop()),
       chunks_(chunks),
       holders_(holders),
       couriers_(couriers),
+      ranges_(ranges),
       peers_(session, chunks),
-      slots_(loop_, kChunksInACrowd) {
+      slots_(loop_, kChunksInACrowd),
+      trips_to_trackers_(kTimeForATrip, kTripsInABurst * kTimeForATrip) {
   chunks.on_evicted = std::bind_front(&Pool::note_eviction, this);
 }
 
@@ -204,11 +282,10 @@ Result<Pool::Source> Pool::fetch(const Read& read) {
   return Search(*this, read, *std::move(name)).run();
 }
 
-void Pool::complete_offer(const PeerMaps::Spot& spot, proto::PeerOffer& offer) {
+void Pool::introduce(ServerId holder, proto::PeerOffer& offer) {
   offer.set_port(peers_.port().wire());
   offer.set_udp_port(session_.kernel().address().udp_port);
-  offer.set_chunk(spot.chunk);
-  for (auto& untold = evicted_[spot.holder]; !untold.empty() && offer.evicted_size() < kMostEvictionsTold;
+  for (auto& untold = evicted_[holder]; !untold.empty() && offer.evicted_size() < kMostEvictionsTold;
        untold.pop_front()) {
     const auto [object, chunk] = untold.front();
     const OpenFile* file = peers_.shared(object);
@@ -217,7 +294,6 @@ void Pool::complete_offer(const PeerMaps::Spot& spot, proto::PeerOffer& offer) {
     gone.set_file(object);
     gone.set_chunk(chunk);
   }
-  maps_.tell_gains(spot, offer);
 }
 
 void Pool::note_eviction(const ChunkKey& key) {

@@ -1,16 +1,19 @@
 // A node's part in the pool's one cache. With a read from a holder, the node offers to pass the bytes on. If
 // others have made that offer before, it is sent to them. A part that the holder's map shows at a peer is
-// taken from there, and the holder is told later.
+// taken from there, and any other from a holder by ranges. Either way the holder is told later.
 #pragma once
 
 #include <deque>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "client/files/couriers.h"
 #include "client/files/holders.h"
 #include "client/files/leaf_hashes.h"
+#include "client/files/part_ranges.h"
 #include "client/files/peer_maps.h"
 #include "client/files/peers.h"
+#include "client/files/teller.h"
 
 namespace wick::files {
 
@@ -21,12 +24,14 @@ class Pool {
  public:
   struct Sent {
     Bytes bytes;
-    std::string leaf_hashes = {};
+    Bytes leaf_hashes = {};
+    Bytes own_hashes = {};  // As in `PartRanges::Answer`.
   };
   struct Read {
     const OpenFile& file;
     uint64_t chunk = 0;
     Leaves leaves = kAllLeaves;
+    bool is_awaited = true;
     PartProof& proof;
     std::function<Instant()> deadline;
     // Asks the holders. Unless the advice names peers, they have sent the bytes.
@@ -36,7 +41,7 @@ class Pool {
   };
   enum class Source : uint8_t { holder, peer };
 
-  Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers);
+  Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers, PartRanges& ranges);
   ~Pool() { chunks_.on_evicted = nullptr; }
 
   Result<Source> fetch(const Read& read);
@@ -57,7 +62,7 @@ class Pool {
  private:
   class Search;
 
-  void complete_offer(const PeerMaps::Spot& spot, proto::PeerOffer& offer);
+  void introduce(ServerId holder, proto::PeerOffer& offer);
   void note_eviction(const ChunkKey& key);
 
   Session& session_;
@@ -65,6 +70,7 @@ class Pool {
   ChunkCache& chunks_;
   Holders& holders_;
   Couriers& couriers_;
+  PartRanges& ranges_;
   Peers peers_;
   PeerMaps maps_;
   Semaphore slots_;
@@ -74,6 +80,10 @@ class Pool {
   RecentPeak peer_time_;
   // Files and chunks, of which each holder is told with the next reads that it gets.
   std::unordered_map<ServerId, std::deque<std::pair<uint64_t, uint64_t>>> evicted_;
+  ByteRation trips_to_trackers_;  // It counts reads, and not bytes.
+  std::unordered_set<Port> meeting_;
+  Threads meetings_{loop_};
+  Teller teller_{session_, holders_, maps_, std::bind_front(&Pool::introduce, this)};
 };
 
 }  // namespace wick::files

@@ -167,6 +167,12 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant no
 
 void RateControl::on_silence() { window_ = std::max(window_ / 2, kSmallestWindow); }
 
+void RateControl::shrink(double factor) {
+  opening_ = starting_ = window_was_full_ = false;
+  window_ = std::max(window_ * factor, 1.0);
+  forgive();
+}
+
 void RateControl::on_busy(Instant now) {
   busy_since_ = now;
   draining_ = false;

@@ -44,6 +44,8 @@ class RateControl {
   void on_ack(uint64_t newest_acked, uint64_t next_packet, Instant now);
   // Not even a probe has been answered.
   void on_silence();
+  // For a caller that judges loss itself, and so reports none.
+  void shrink(double factor);
   // Nothing has been in flight for a while, so what was learnt may be out of date.
   void on_idle();
   // There is something to send, and a moment ago there was nothing.

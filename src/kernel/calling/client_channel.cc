@@ -222,7 +222,21 @@ void ClientChannel::note_round_trip(Duration took) {
   state_.server_news.on_answer(peer(), via_, opened_at_, took - endpoint().usual_round_trip, last_heard());
 }
 
+RangeReader& ClientChannel::ranges() {
+  if (!ranges_) ranges_ = std::make_unique<RangeReader>(*this);
+  return *ranges_;
+}
+
+void ClientChannel::on_round_trip(Duration sample) {
+  if (ranges_) ranges_->on_round_trip(sample);
+}
+
+void ClientChannel::on_probe(size_t datagram) {
+  if (ranges_) ranges_->on_probe(datagram);
+}
+
 void ClientChannel::on_frame(const Frame& frame) {
+  if (frame.is_for_reader()) return ranges_ ? ranges_->on_frame(frame) : void();
   if (frame.type == FrameType::pong) server_.stamp = frame.stamp;
   if (frame.type == FrameType::close) return on_close(frame);
   Exchange* exchange = slots_.find(frame.ticket);
@@ -398,6 +412,7 @@ void ClientChannel::on_hint(PacketType type, uint8_t version) {
   if (disowns) state_.server_news.on_disowned(peer(), last_heard());
   const Life before = liveness_.state();
   liveness_.worsen_to(disowns ? Life::disowned : Life::suspect);
+  if (disowns && ranges_) ranges_->give_up();
   if (liveness_.state() != before) on_change_();
 }
 
@@ -492,6 +507,7 @@ Instant ClientChannel::keep_alive_at() const {
 
 void ClientChannel::close() {
   liveness_.worsen_to(Life::gone);
+  if (ranges_) ranges_->give_up();
   for (const SlotTable::Slot& slot : slots_.all()) {
     if (slot.exchange != nullptr) finish_unanswered(*slot.exchange);
   }

@@ -20,6 +20,7 @@
 #include "kernel/calling/slot_table.h"
 #include "kernel/channel_end.h"
 #include "kernel/clock/clock_check.h"
+#include "kernel/ranges/range_reader.h"
 #include "kernel/secure/handshake.h"
 
 namespace wick::kernel {
@@ -80,6 +81,8 @@ class ClientChannel final : public ChannelEnd {
   void on_hint(PacketType type, uint8_t version);
 
   const ServerClock& server_clock() const { return server_.clock; }
+  // Made on first use, since most channels read no ranges.
+  RangeReader& ranges();
 
  private:
   friend class Exchange;
@@ -140,6 +143,8 @@ class ClientChannel final : public ChannelEnd {
   void note_round_trip(Duration took);
   void on_frame(const Frame& frame) override;
   void on_gap() override;
+  void on_round_trip(Duration sample) override;
+  void on_probe(size_t datagram) override;
   void on_ack(const Ack& ack) override;
   void on_reply(Exchange& exchange, std::string_view bytes, const Bytes* owner);
   void on_close(const Frame& frame);
@@ -175,6 +180,7 @@ class ClientChannel final : public ChannelEnd {
   ClientPacer pacer_;
   List<Exchange> asking_;
   ResendRounds rounds_;
+  std::unique_ptr<RangeReader> ranges_;
 
   Instant timer_at_ = kNever;
   Timer timer_;

@@ -35,6 +35,12 @@ const std::shared_ptr<ClientChannel>* Route::channel(Instant now) {
   return nullptr;
 }
 
+std::shared_ptr<ClientChannel> Route::working_channel(Instant now) const {
+  const ClientChannel* channel = present_channel();
+  if (channel == nullptr || !channel->open() || channel->suspect() || channel->spent(now)) return nullptr;
+  return candidates_[current_].channel;
+}
+
 const std::shared_ptr<ClientChannel>* Route::step(Instant now) {
   if (!candidates_.empty() && now >= std::max(paused_until_, next_scout_.value_or(now))) {
     if (const Candidate& last = candidates_[current_]; last.silent()) {

@@ -80,6 +80,8 @@ class Route {
   const ClientChannel* present_channel() const {
     return candidates_.empty() ? nullptr : candidates_[current_].channel.get();
   }
+  // That channel, if a call would be sent on it at once.
+  std::shared_ptr<ClientChannel> working_channel(Instant now) const;
   void on_resolver_replaced();
 
   Absence absence() const;

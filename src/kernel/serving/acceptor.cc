@@ -40,8 +40,10 @@ class PortListener final : public Listener {
 
 }  // namespace
 
-Acceptor::Acceptor(Endpoint& endpoint, const KernelLimits& limits, std::function<void(Instant)> greeted)
+Acceptor::Acceptor(Endpoint& endpoint, const KernelLimits& limits, const ClockCheck& clock_check,
+                   std::function<void(Instant)> greeted)
     : endpoint_(endpoint),
+      clock_check_(clock_check),
       greeted_(std::move(greeted)),
       limits_(limits),
       cookies_(endpoint.loop()),
@@ -99,6 +101,7 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
   if (!port) return false;
   if (const auto known = channels_.find(id); known != channels_.end()) {
     if (known->second->confirmed()) return false;
+    if (from != known->second->peer()) known->second->doubt_address();
     // A copy that was already here when the welcome left does not show that the welcome was lost.
     if (endpoint_.arrival(from, endpoint_.loop().now()) >= known->second->last_heard())
       endpoint_.send(from, known->second->welcome());

@@ -10,6 +10,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "kernel/clock/clock_check.h"
 #include "kernel/secure/cookies.h"
 #include "kernel/secure/handshake_responder.h"
 #include "kernel/secure/hello_budget.h"
@@ -33,7 +34,8 @@ using Classifier =
 class Acceptor {
  public:
   // `greeted` is told of each hello that will be answered.
-  Acceptor(Endpoint& endpoint, const KernelLimits& limits, std::function<void(Instant)> greeted);
+  Acceptor(Endpoint& endpoint, const KernelLimits& limits, const ClockCheck& clock_check,
+           std::function<void(Instant)> greeted);
   ~Acceptor();
 
   std::unique_ptr<Listener> listen(const PortKey& key);
@@ -51,6 +53,7 @@ class Acceptor {
 
   Endpoint& endpoint() { return endpoint_; }
   const KernelLimits& limits() const { return limits_; }
+  const ClockCheck& clock_check() const { return clock_check_; }
   Usage& usage() { return usage_; }
   Pacer& pacer() { return pacer_; }
 
@@ -77,6 +80,7 @@ class Acceptor {
   void tidy();
 
   Endpoint& endpoint_;
+  const ClockCheck& clock_check_;  // The first loop's.
   std::function<void(Instant)> greeted_;
   KernelLimits limits_;
   Usage usage_;

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "kernel/ranges/ranges.h"
 #include "kernel/serving/request_queue.h"
 #include "kernel/wire/envelope.h"
 #include "kernel/wire/packet.h"
@@ -84,6 +85,8 @@ class Inbox {
   Request take(uint32_t listener);
   bool is_awaited(uint64_t handle);
   void reply(uint64_t handle, Result<Message> result, std::shared_ptr<const Warrant> warrant = nullptr);
+
+  std::shared_ptr<RangeSource> ranges;  // Null if the port serves none.
 
  private:
   void relay(Request& request, const Origin& origin, Instant now);

@@ -4,6 +4,12 @@
 #include "kernel/serving/inbox.h"
 
 namespace wick::kernel {
+namespace {
+
+// The request for an ask has no slot. Its ticket has this, and the ask's serial.
+constexpr uint16_t kSlotOfAsks = kMaxSlots;
+
+}  // namespace
 
 ServerChannel::ServerChannel(Acceptor& acceptor, std::shared_ptr<Inbox> inbox, ChannelId id, Address peer,
                              Welcome welcome, const ClientClock& clock)
@@ -37,10 +43,18 @@ void ServerChannel::on_packet(const Timestamps& packet) {
   client_clock_.note(packet.clock, last_heard());
   arrival_.reset();
   requests_in_packet_ = 0;
+  if (ranges_) ranges_->on_packet();
   if (!confirmed()) std::string().swap(welcome_);
 }
 
 void ServerChannel::on_frame(const Frame& frame) {
+  if (frame.is_from_reader() && version_ >= kFirstVersionWithRanges) {
+    // Without a source, or at a doubted address, only asks are answered, and with less than they take.
+    if (frame.type != FrameType::ask && (!inbox_->ranges || is_address_doubted_)) return;
+    if (!ranges_)
+      ranges_ = std::make_unique<RangeAnswerer>(*this, std::bind_front(&ServerChannel::find_range, this));
+    return ranges_->on_frame(frame);
+  }
   switch (frame.type) {
     case FrameType::message:
       return on_message(frame);
@@ -89,6 +103,36 @@ void ServerChannel::on_chunk(const Frame& frame) {
   const Bytes whole = slot.assembly->bytes();
   drop_assembly(slot);
   admit(frame.ticket, whole.view(), &whole);
+}
+
+std::optional<Result<RangeBytes>> ServerChannel::find_range(const Ask& ask) {
+  if (!inbox_->ranges || inbox_->key() == nullptr || is_address_doubted_) return fail(Code::not_here);
+  // An ask that casts doubt on this machine's clock casts it on the source's leases too.
+  if (acceptor_.clock_check().is_settled(client_clock_.level_since())) {
+    if (auto bytes = inbox_->ranges->read_at_once(endpoint().loop(), ask.query)) return *std::move(bytes);
+  }
+  if (inbox_->full()) return fail(Code::busy);
+  ++endpoint().counters().asks_handled;
+  std::string query(RangeQuery::kWireSize, '\0');
+  Writer out(query.data());
+  ask.query.write(out);
+  const Urgency urgency = (ask.flags & Ask::kAwaited) != 0 ? Urgency::running_job : Urgency::background;
+  Request request{.capability = {inbox_->key()->port},
+                  .operation = inbox_->ranges->operation(),
+                  .message = {.body = {}, .bulk = Bytes(std::move(query))},
+                  .from = peer(),
+                  .clock_level_since = client_clock_.level_since(),
+                  .urgency = urgency,
+                  .version = version_};
+  const Origin origin{.channel = serial_,
+                      .ticket = {kSlotOfAsks, ask.serial},
+                      .size = Ask::kFrameSize,
+                      .arrived = arrival(),
+                      .urgency = urgency};
+  acceptor_.pacer().on_arrival({urgency, origin.size, 1, requests_in_packet_++ == 0}, last_heard());
+  if (const Result<void> queued = inbox_->push(std::move(request), origin, last_heard()); !queued)
+    return fail(queued.error());
+  return std::nullopt;
 }
 
 void ServerChannel::on_cancel(Ticket ticket) {
@@ -150,7 +194,12 @@ void ServerChannel::refuse(Ticket ticket, Duration least_gap) {
   reply(ticket, fail(Code::busy), {}, last_heard(), least_gap);
 }
 
+void ServerChannel::hand_on(Ticket ticket) {
+  if (ticket.slot != kSlotOfAsks) slots_[ticket.slot].last_started = ticket.sequence;
+}
+
 bool ServerChannel::start(Ticket ticket) {
+  if (ticket.slot == kSlotOfAsks) return true;
   Slot& slot = slots_[ticket.slot];
   if (slot.sequence != ticket.sequence || slot.state != State::queued) return false;
   slot.state = State::running;
@@ -159,6 +208,7 @@ bool ServerChannel::start(Ticket ticket) {
 }
 
 bool ServerChannel::awaits(Ticket ticket) const {
+  if (ticket.slot == kSlotOfAsks) return true;
   const Slot& slot = slots_[ticket.slot];
   return slot.sequence == ticket.sequence && slot.state == State::running;
 }
@@ -169,6 +219,7 @@ bool ServerChannel::is_sending_for(const Inbox& inbox) const {
 
 void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtServer stay, Instant now,
                           Duration least_gap) {
+  if (ticket.slot == kSlotOfAsks) return ranges_->finish(ticket.sequence, result);
   Slot& slot = slots_[ticket.slot];
   if (slot.sequence != ticket.sequence || slot.state == State::finished) return;
   slot.state = State::finished;

@@ -10,6 +10,7 @@
 
 #include "kernel/bulk/assembly.h"
 #include "kernel/channel_end.h"
+#include "kernel/ranges/range_answerer.h"
 #include "kernel/secure/handshake.h"
 
 namespace wick::kernel {
@@ -26,6 +27,8 @@ class ServerChannel final : public ChannelEnd {
   // Until the client has proved that it has the keys, it is a stranger, and may need the welcome again.
   bool confirmed() const { return welcome_.empty(); }
   const std::string& welcome() const { return welcome_; }
+  // The welcome has gone elsewhere too, so having the keys no longer shows that the client is at its address.
+  void doubt_address() { is_address_doubted_ = true; }
   bool closed_by_client() const { return closed_by_client_; }
   int64_t kept_bytes() const { return kept_bytes_; }
   // Its keys have sealed as much as is safe.
@@ -38,7 +41,7 @@ class ServerChannel final : public ChannelEnd {
   bool serves(const Inbox& inbox) const { return inbox_.get() == &inbox; }
   bool is_sending_for(const Inbox& inbox) const;
   // For a queued call that another loop may start at any time.
-  void hand_on(Ticket ticket) { slots_[ticket.slot].last_started = ticket.sequence; }
+  void hand_on(Ticket ticket);
   // Does nothing if the client has moved on.
   void reply(Ticket ticket, const Result<Message>& result, TimeAtServer stay, Instant now,
              Duration least_gap = {});
@@ -68,6 +71,7 @@ class ServerChannel final : public ChannelEnd {
 
   void on_message(const Frame& frame);
   void on_chunk(const Frame& frame);
+  std::optional<Result<RangeBytes>> find_range(const Ask& ask);
   void on_cancel(Ticket ticket);
   void repeat_answer(Ticket ticket, Slot& slot);
   void admit(Ticket ticket, std::string_view bytes, const Bytes* owner);
@@ -90,7 +94,9 @@ class ServerChannel final : public ChannelEnd {
   Instant last_pong_;
   int64_t kept_bytes_ = 0;
   bool closed_by_client_ = false;
+  bool is_address_doubted_ = false;
   std::string welcome_;
+  std::unique_ptr<RangeAnswerer> ranges_;  // Made on first use.
 };
 
 }  // namespace wick::kernel

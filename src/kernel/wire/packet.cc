@@ -65,6 +65,14 @@ bool read_fields(Reader& reader, Frame& frame) {
       frame.ticket = {reader.number<uint16_t>(), 0};
       read_data(reader, frame);
       return frame.data.size() % sizeof(uint32_t) == 0;
+    case FrameType::ask:
+    case FrameType::inquiry:
+    case FrameType::try_size:
+    case FrameType::cell:
+    case FrameType::settled:
+    case FrameType::refused:
+      read_data(reader, frame);
+      return true;
   }
   return false;
 }

@@ -87,6 +87,13 @@ enum class FrameType : uint8_t {
   parity = 10,  // See kernel/bulk/parity.h.
   last_parity = 11,
   fits = 12,  // A probe of this size has arrived.
+  // See kernel/ranges/range_frames.h. The first three come from the reader.
+  ask = 13,
+  inquiry = 14,
+  try_size = 15,
+  cell = 16,
+  settled = 17,
+  refused = 18,
 };
 
 inline constexpr size_t kTicketFrameSize = 7;
@@ -137,6 +144,8 @@ struct Frame {
 
   bool is_parity() const { return type == FrameType::parity || type == FrameType::last_parity; }
   bool is_bulk() const { return type == FrameType::chunk || type == FrameType::last_chunk || is_parity(); }
+  bool is_from_reader() const { return type >= FrameType::ask && type <= FrameType::try_size; }
+  bool is_for_reader() const { return type >= FrameType::cell && type <= FrameType::refused; }
   Grid grid() const { return {total, static_cast<uint32_t>(data.size()), offset}; }
 };
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <climits>
 
 #include "platform/linux/offloaded.h"
@@ -38,41 +39,52 @@ Result<FileId> identify(int at, const std::string& name) {
 
 // Tells what Linux has cached of a file. Trying a read with `RWF_NOWAIT` would not do, since that starts the
 // disk.
-class Residency {
+class CachedPages final : public FilePages {
  public:
-  Residency() = default;
-  Residency(const Residency&) = delete;
-  Residency& operator=(const Residency&) = delete;
-  ~Residency() { unmap(); }
-
-  bool has(int file, uint64_t offset, size_t size) {
-    static const auto kPage = static_cast<size_t>(sysconf(_SC_PAGESIZE));
-    if (offset + size > mapped_) {
-      unmap();
-      mapped_ = std::bit_ceil(offset + size);
-      map_ = mmap(nullptr, mapped_, PROT_NONE, MAP_SHARED, file, 0);
-    }
-    const uint64_t first = offset / kPage * kPage;
-    pages_.resize((offset + size - first + kPage - 1) / kPage);
-    return map_ != MAP_FAILED &&
-           mincore(static_cast<char*>(map_) + first, offset + size - first, pages_.data()) == 0 &&
-           std::ranges::all_of(pages_, [](uint8_t page) { return (page & 1) != 0; });
-  }
-
- private:
-  void unmap() {
+  CachedPages(std::shared_ptr<const Descriptor> file, uint64_t size)
+      : file_(std::move(file)),
+        mapped_(std::bit_ceil(size)),
+        map_(mmap(nullptr, mapped_, PROT_NONE, MAP_SHARED, file_->get(), 0)) {}
+  CachedPages(const CachedPages&) = delete;
+  CachedPages& operator=(const CachedPages&) = delete;
+  ~CachedPages() override {
     if (map_ != MAP_FAILED) munmap(map_, mapped_);
   }
 
-  void* map_ = MAP_FAILED;
-  size_t mapped_ = 0;
-  std::vector<uint8_t> pages_;
+  uint64_t reach() const { return mapped_; }
+
+  bool has(uint64_t offset, size_t size) const {
+    static const auto kPage = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+    const uint64_t first = offset / kPage * kPage;
+    boost::container::small_vector<uint8_t, 80> pages((offset + size - first + kPage - 1) / kPage);
+    return map_ != MAP_FAILED && offset + size <= mapped_ &&
+           mincore(static_cast<char*>(map_) + first, offset + size - first, pages.data()) == 0 &&
+           std::ranges::all_of(pages, [](uint8_t page) { return (page & 1) != 0; });
+  }
+
+  std::optional<Bytes> read(uint64_t offset, size_t size) const override {
+    if (size == 0) return Bytes();
+    if (!has(offset, size)) return std::nullopt;
+    const std::shared_ptr<char[]> buffer = std::make_shared_for_overwrite<char[]>(size);
+    const iovec whole{buffer.get(), size};
+    if (preadv2(file_->get(), &whole, 1, offset, RWF_NOWAIT) != ssize_t(size)) return std::nullopt;
+    return Bytes(buffer, {buffer.get(), size});
+  }
+
+ private:
+  std::shared_ptr<const Descriptor> file_;
+  size_t mapped_;
+  void* map_;
 };
 
 class LinuxFile final : public DiskFile {
  public:
   LinuxFile(Loop& loop, Descriptor file, std::string name, uint64_t size, std::shared_ptr<DiskQueue> queue)
-      : loop_(loop), file_(std::move(file)), name_(std::move(name)), size_(size), queue_(std::move(queue)) {}
+      : loop_(loop),
+        file_(std::make_shared<Descriptor>(std::move(file))),
+        name_(std::move(name)),
+        size_(size),
+        queue_(std::move(queue)) {}
 
   uint64_t size() const override { return size_; }
 
@@ -80,7 +92,7 @@ class LinuxFile final : public DiskFile {
     size = std::min(size, size_ - std::min(offset, size_));
     if (size == 0) return Bytes();
     DiskQueue::Turn turn;
-    if (priority != DiskPriority::log && !residency_.has(file_.get(), offset, size)) {
+    if (priority != DiskPriority::log && !cached_pages()->has(offset, size)) {
       if (priority == DiskPriority::scrub) return read_device(offset, size, priority);
       turn = WICK_TRY(queue_->enter(priority, size));
     }
@@ -88,7 +100,7 @@ class LinuxFile final : public DiskFile {
     const iovec whole{buffer.get(), size};
     bool cached = false;
     const auto read_cached = [&] {
-      cached = preadv2(file_.get(), &whole, 1, offset, RWF_NOWAIT) == ssize_t(size);
+      cached = preadv2(file_->get(), &whole, 1, offset, RWF_NOWAIT) == ssize_t(size);
     };
     thread_local SpareTime spare_time;
     if (size <= kLargestReadOnLoop) {
@@ -112,6 +124,8 @@ class LinuxFile final : public DiskFile {
         WICK_TRY(offloaded(loop_, [&] { return read_directly(offset - before, {start, blocks}); }));
     return Bytes(buffer, {start + before, std::min(size, count - std::min(count, before))});
   }
+
+  std::weak_ptr<const FilePages> pages() override { return cached_pages(); }
 
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
                      DiskPriority priority) override {
@@ -143,7 +157,7 @@ class LinuxFile final : public DiskFile {
   Result<void> truncate(uint64_t size) override {
     size_ = size;
     return change([&]() -> Result<void> {
-      if (ftruncate(file_.get(), size) != 0) return failure("truncate");
+      if (ftruncate(file_->get(), size) != 0) return failure("truncate");
       return {};
     });
   }
@@ -157,6 +171,11 @@ class LinuxFile final : public DiskFile {
   }
 
  private:
+  const std::shared_ptr<CachedPages>& cached_pages() {
+    if (!pages_ || pages_->reach() < size_) pages_ = std::make_shared<CachedPages>(file_, size_);
+    return pages_;
+  }
+
   std::unexpected<Error> failure(const char* verb, int number = errno) const {
     return system_error(std::string("cannot ") + verb + " " + name_, number);
   }
@@ -164,17 +183,18 @@ class LinuxFile final : public DiskFile {
   template <typename Work>
   Result<void> change(Work work) {
     Result<void> result = offloaded(loop_, std::move(work));
-    if (const off_t size = result ? -1 : lseek(file_.get(), 0, SEEK_END); size >= 0) size_ = size;
+    if (const off_t size = result ? -1 : lseek(file_->get(), 0, SEEK_END); size >= 0) size_ = size;
     return result;
   }
 
   Result<size_t> read_fully(uint64_t offset, std::span<char> out) const {
     // Linux would give the disk a long read piece by piece, with other readers' seeks in between.
     for (size_t at = 0; out.size() > kLongestAdvice && at < out.size(); at += kLongestAdvice)
-      posix_fadvise(file_.get(), offset + at, std::min(kLongestAdvice, out.size() - at), POSIX_FADV_WILLNEED);
+      posix_fadvise(file_->get(), offset + at, std::min(kLongestAdvice, out.size() - at),
+                    POSIX_FADV_WILLNEED);
     size_t done = 0;
     while (done < out.size()) {
-      const ssize_t count = pread(file_.get(), out.data() + done, out.size() - done, offset + done);
+      const ssize_t count = pread(file_->get(), out.data() + done, out.size() - done, offset + done);
       if (count < 0) return failure("read");
       if (count == 0) break;
       done += count;
@@ -185,13 +205,13 @@ class LinuxFile final : public DiskFile {
   void uncache_now(uint64_t offset, uint64_t size) const {
     const uint64_t first = offset / kLargestFolio * kLargestFolio;
     const uint64_t end = (offset + size) / kLargestFolio * kLargestFolio + kLargestFolio;
-    posix_fadvise(file_.get(), first, end - first, POSIX_FADV_DONTNEED);
+    posix_fadvise(file_->get(), first, end - first, POSIX_FADV_DONTNEED);
   }
 
   // A direct read may fail for reasons that say nothing of the device, such as a file system that has no such
   // reads. So an ordinary read of dropped pages has the last word.
   Result<size_t> read_directly(uint64_t offset, std::span<char> out) const {
-    const std::string same_file = "/proc/self/fd/" + std::to_string(file_.get());
+    const std::string same_file = "/proc/self/fd/" + std::to_string(file_->get());
     const Descriptor direct(open(same_file.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
     const ssize_t count = direct ? pread(direct.get(), out.data(), out.size(), offset) : -1;
     if (count >= 0 && (count == std::ssize(out) || lseek(direct.get(), 0, SEEK_END) == off_t(offset + count)))
@@ -202,7 +222,8 @@ class LinuxFile final : public DiskFile {
 
   Result<void> write_fully(uint64_t offset, std::span<iovec> left) const {
     while (!left.empty()) {
-      const ssize_t count = pwritev(file_.get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), offset);
+      const ssize_t count =
+          pwritev(file_->get(), left.data(), std::min<size_t>(left.size(), IOV_MAX), offset);
       if (count < 0) return failure("write");
       offset += count;
       size_t done = count;
@@ -215,14 +236,14 @@ class LinuxFile final : public DiskFile {
   Result<bool> has_its_name_now() const {
     const Result<FileId> named = identify(AT_FDCWD, name_);
     if (!named) return named.error().code == Code::not_found ? Result<bool>(false) : fail(named.error());
-    return *named == WICK_TRY(identify(file_.get(), ""));
+    return *named == WICK_TRY(identify(file_->get(), ""));
   }
 
   Result<void> sync_now() const {
-    if (fdatasync(file_.get()) != 0) {
+    if (fdatasync(file_->get()) != 0) {
       const int error = errno;
       // The file system takes these pages for written, so neither a read nor the next write may find them.
-      posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+      posix_fadvise(file_->get(), 0, 0, POSIX_FADV_DONTNEED);
       return failure("sync", error);
     }
     if (!WICK_TRY(has_its_name_now())) return fail(Code::io, name_ + " was removed or replaced while in use");
@@ -230,11 +251,11 @@ class LinuxFile final : public DiskFile {
   }
 
   Loop& loop_;
-  Descriptor file_;
+  std::shared_ptr<const Descriptor> file_;
   std::string name_;
   uint64_t size_;
   std::shared_ptr<DiskQueue> queue_;
-  Residency residency_;
+  std::shared_ptr<CachedPages> pages_;
 };
 
 }  // namespace

@@ -48,6 +48,11 @@ class MemoryDisk::OpenFile final : public DiskFile {
     return bytes;
   }
 
+  std::weak_ptr<const FilePages> pages() override {
+    if (!pages_) pages_ = std::make_shared<Pages>(*this);
+    return pages_;
+  }
+
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool then_sync,
                      DiskPriority /*priority*/) override {
     WICK_TRY(disk_.require_working());
@@ -77,6 +82,21 @@ class MemoryDisk::OpenFile final : public DiskFile {
   }
 
  private:
+  // A disk that has been made slow or broken has nothing in memory.
+  struct Pages final : FilePages {
+    explicit Pages(const OpenFile& file) : file(file) {}
+
+    std::optional<Bytes> read(uint64_t offset, size_t count) const override {
+      const MemoryDisk& disk = file.disk_;
+      if (disk.broken_ || disk.delay_ > 0ns || disk.loop_.now() < disk.stalled_until_ ||
+          offset + count > file.size())
+        return std::nullopt;
+      return Bytes(file.image_->bytes().substr(offset, count));
+    }
+
+    const OpenFile& file;
+  };
+
   Result<void> sync_taking(Duration time) {
     const uint64_t changes = image_->changes();
     disk_.take_time(time);
@@ -93,6 +113,7 @@ class MemoryDisk::OpenFile final : public DiskFile {
   MemoryDisk& disk_;
   std::string name_;
   std::shared_ptr<FileImage> image_;
+  std::shared_ptr<Pages> pages_;
 };
 
 class MemoryDisk::Reader final : public StoreReader {

@@ -25,23 +25,6 @@ bool is_pass(const Capability& capability) {
          kind <= ObjectKind::server_pass;
 }
 
-bool is_valid_by_its_hash(const ServerContext& context, const Capability& pass) {
-  return context.keys.make(pass.object, 0, pass.rights, GrantId::none) == pass &&
-         !context.session.permits().removed.doubts(sequence_of(pass.object));
-}
-
-Result<uint64_t> admit_pass(const ServerContext& context, const Capability& pass) {
-  if (pass == context.keys.server_pass()) return 0;
-  // A pass without `w` is refused, since that is what clients show to ports that may be a stranger's.
-  if (!is_pass(pass) || !pass.allows(kWrite))
-    return fail(Code::bad_capability, "the call shows no login of this cluster");
-  if (!is_valid_by_its_hash(context, pass)) {
-    WICK_TRY(check_pass(context, pass, kind_of(pass.object), 0));
-  }
-  WICK_TRY(require_not_removed(context, sequence_of(pass.object)));
-  return sequence_of(pass.object);
-}
-
 class GroupRemovals final : public proto::RemovalsService, public StateMachine {
  public:
   GroupRemovals(const ServerContext& context, Group& group)
@@ -144,6 +127,23 @@ struct RemovalsServer final : Hosted {
 Result<void> require_not_removed(const ServerContext& context, uint64_t account) {
   if (!context.session.permits().removed.contains(account)) return {};
   return fail(Code::bad_capability, "the login is not valid: its account has been removed");
+}
+
+bool is_valid_by_its_hash(const ServerContext& context, const Capability& pass) {
+  return context.keys.make(pass.object, 0, pass.rights, GrantId::none) == pass &&
+         !context.session.permits().removed.doubts(sequence_of(pass.object));
+}
+
+Result<uint64_t> admit_pass(const ServerContext& context, const Capability& pass) {
+  if (pass == context.keys.server_pass()) return 0;
+  // A pass without `w` is refused, since that is what clients show to ports that may be a stranger's.
+  if (!is_pass(pass) || !pass.allows(kWrite))
+    return fail(Code::bad_capability, "the call shows no login of this cluster");
+  if (!is_valid_by_its_hash(context, pass)) {
+    WICK_TRY(check_pass(context, pass, kind_of(pass.object), 0));
+  }
+  WICK_TRY(require_not_removed(context, sequence_of(pass.object)));
+  return sequence_of(pass.object);
 }
 
 Result<uint64_t> admit_caller(const ServerContext& context, const Call& call) {

@@ -13,6 +13,9 @@ namespace wick {
 // The caller's account, or 0 for a server. `bad_capability` unless it has shown a pass of an account that
 // still exists. It blocks only for a pass that is forged, or whose account is doubted.
 Result<uint64_t> admit_caller(const ServerContext& context, const Call& call);
+Result<uint64_t> admit_pass(const ServerContext& context, const Capability& pass);
+// If not, only the locate group can judge it.
+bool is_valid_by_its_hash(const ServerContext& context, const Capability& pass);
 Result<void> require_not_removed(const ServerContext& context, uint64_t account);
 // Whether a pass that was once admitted has been revoked, replaced or ended by a rekey. It blocks likewise.
 bool is_refused(const ServerContext& context, const Capability& pass);

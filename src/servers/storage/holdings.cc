@@ -479,6 +479,17 @@ Result<void> Holdings::confirm(const BlobId& blob, const Hash& hash) {
   });
 }
 
+Result<std::pair<std::weak_ptr<const FilePages>, Location>> Holdings::pages_of(const BlobId& blob,
+                                                                               const Hash& hash) {
+  return search(blob, [&](Shelf& shelf) -> Result<std::pair<std::weak_ptr<const FilePages>, Location>> {
+    const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+    const std::optional<Location> location = WICK_TRY(access.index().location_of(blob, hash));
+    if (!location) return lacking();
+    ++shelf.client_reads;
+    return std::pair(WICK_TRY(access.volumes().pages_of(location->volume)), *location);
+  });
+}
+
 Result<bool> Holdings::has_sound(const BlobId& blob, const Hash& hash) {
   Result<void> sound = lacking();
   if (shelves_.is_settled()) {

@@ -62,6 +62,8 @@ class Holdings {
                               DiskPriority priority = DiskPriority::read);
   // As `Shelf::leaf_hashes`.
   Result<Bytes> leaf_hashes(const BlobId& blob, const Hash& hash, LeafSource source);
+  // Where another loop can read the chunk, for as long as its volume is open.
+  Result<std::pair<std::weak_ptr<const FilePages>, Location>> pages_of(const BlobId& blob, const Hash& hash);
   // As `Shelf::confirm`.
   Result<void> confirm(const BlobId& blob, const Hash& hash);
   // Whether it is confirmed by a shelf that is open now.

@@ -66,7 +66,13 @@ Storage::Storage(ServerContext& context, Holdings& holdings, Repairer& repairer)
       repairer_(repairer),
       owners_(context),
       tracker_(context.loop()),
-      readers_(context.loop(), 1) {}
+      readers_(context.loop(), 1) {
+  kernel::Ranges::of(context.kernel())->serve_ranges(context.own_port.port(), ranges_);
+}
+
+Storage::~Storage() {
+  kernel::Ranges::of(context_.kernel())->serve_ranges(context_.own_port.port(), nullptr);
+}
 
 Result<void> Storage::permit(const Capability& capability, ObjectKind kind, Rights needed) {
   Result<void> verdict =
@@ -77,8 +83,8 @@ Result<void> Storage::permit(const Capability& capability, ObjectKind kind, Righ
 }
 
 Result<void> Storage::verify(Call& call) {
-  if (call.operation == kProbeCall) return {};
-  if (call.operation == kReadCall) {
+  if (call.operation == kProbeCall || call.operation == kReadRangeCall) return {};
+  if (call.operation == kReadCall || call.operation == kTellCall) {
     WICK_TRY(admit_caller(context_, call));
     return {};
   }
@@ -249,18 +255,27 @@ Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
   WICK_TRY(permit(capability, ObjectKind::file, kRead));
   WICK_TRY(owners_.require(blob, capability.object, request.tag(), context_.loop().now() + kPermitTime));
   if (!request.has_child()) return std::pair(blob, hash);
-  const Bytes node = WICK_TRY(reporting_damage(blob, [&] { return holdings_.read_verified(blob, hash); }));
-  return std::pair(blob, WICK_TRY(child_hash(node, request.child())));
+  return std::pair(blob, WICK_TRY(child_hash(WICK_TRY(read_node({blob, hash})), request.child())));
+}
+
+Result<Bytes> Storage::read_node(const ChunkId& node) {
+  return reporting_damage(node.first, [&] { return holdings_.read_verified(node.first, node.second); });
+}
+
+Result<Bytes> Storage::read_part(const ChunkId& chunk, Extent part) {
+  return reporting_damage(
+      chunk.first, [&] { return holdings_.read(chunk.first, chunk.second, DiskPriority::read, part); });
 }
 
 Result<Bytes> Storage::read_chunk(const ChunkId& chunk, const proto::ReadRequest& request) {
   const auto& [blob, hash] = chunk;
   if (request.complaint()) {
     std::ignore = reporting_damage(blob, [&] { return leaf_hashes_.recheck(blob, hash); });
+    ranges_->set_chunk(blob, hash, {});
     return Bytes();
   }
   const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves());
-  return reporting_damage(blob, [&] { return holdings_.read(blob, hash, DiskPriority::read, part); });
+  return read_part(chunk, part);
 }
 
 Result<LeafHashCache::Vouched> Storage::vouch_for(const ChunkId& chunk) {
@@ -312,6 +327,8 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
   WICK_TRY(admit_caller(context_, call));
   proto::ReadReply reply;
   if (chunks.size() == 1 && chunks[0] && !request.complaint()) {
+    if (request.has_keys_for() && call.version >= kernel::kFirstVersionWithRanges)
+      reply.set_keys(issue_keys(call, request));
     LeafHashCache::Vouched vouched;
     if (request.leaves() != 0) {
       vouched = WICK_TRY(vouch_for(*chunks[0]));

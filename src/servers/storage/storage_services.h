@@ -4,6 +4,7 @@
 #include "protocol/file.wick.h"
 #include "servers/storage/blob_owners.h"
 #include "servers/storage/leaf_hash_cache.h"
+#include "servers/storage/range_warrants.h"
 #include "servers/storage/records.wick.h"
 #include "servers/storage/repairer.h"
 #include "servers/storage/tracker.h"
@@ -17,6 +18,7 @@ inline constexpr Duration kPermitTime = 5s;
 class Storage : public proto::StorageService {
  public:
   Storage(ServerContext& context, Holdings& holdings, Repairer& repairer);
+  ~Storage() override;
 
  private:
   using ChunkId = std::pair<BlobId, Hash>;
@@ -31,6 +33,8 @@ class Storage : public proto::StorageService {
   Result<proto::Nothing> release(Call& call, const proto::UploadChunk& request) override;
   Result<proto::StorageSpace> space(Call& call, const proto::Nothing& request) override;
   Result<proto::ReadReply> read(Call& call, const proto::ReadRequest& request) override;
+  Result<proto::Nothing> read_range(Call& call, const proto::Nothing& request) override;
+  Result<proto::TellReply> tell(Call& call, const proto::TellRequest& request) override;
   Result<proto::ProbeReply> probe(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> expect(Call& call, const proto::ExpectRequest& request) override;
 
@@ -47,6 +51,13 @@ class Storage : public proto::StorageService {
   void await_turn();
   Result<Bytes> read_chunk(const ChunkId& chunk, const proto::ReadRequest& request);
   Result<LeafHashCache::Vouched> vouch_for(const ChunkId& chunk);
+  Result<Bytes> read_node(const ChunkId& node);
+  Result<Bytes> read_part(const ChunkId& chunk, Extent part);
+
+  // These are in storage_ranges.cc. The keys are empty if the request for them is malformed.
+  std::string issue_keys(const Call& call, const proto::ReadRequest& request);
+  Result<RangeTable::SavedFile> admit_keys(const RangeKeys& keys);
+  Result<Hash> hash_of_chunk(const RangeTable::SavedFile& file, uint64_t chunk);
 
   ServerContext& context_;
   Holdings& holdings_;
@@ -54,6 +65,8 @@ class Storage : public proto::StorageService {
   BlobOwners owners_;
   Tracker tracker_;
   LeafHashCache leaf_hashes_{holdings_};
+  std::shared_ptr<RangeTable> ranges_ = std::make_shared<RangeTable>(kReadRangeCall);
+  RangeWarrants warrants_{context_, holdings_.shelves(), *ranges_};
   Semaphore readers_;
   size_t bytes_since_yield_ = 0;
 };

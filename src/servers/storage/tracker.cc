@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/files/peer_maps.h"
+#include "wick/threads.h"
 
 namespace wick::files {
 namespace {
@@ -25,6 +26,9 @@ constexpr Duration kCrowdTime = 250ms;
 // A node that one reader has found silent may only have been slow. Each further report counts for longer.
 constexpr Duration kFirstAbsence = 20ms;
 constexpr Duration kLongestAbsence = 30s;
+// Estimates of work, in microseconds. A region's includes the checking of its keys.
+constexpr uint64_t kWorkForARegion = 8;
+constexpr uint64_t kKeepersInAMicrosecond = 16;
 
 }  // namespace
 
@@ -91,9 +95,8 @@ std::vector<Tracker::Keeper*> Tracker::keepers_for(Chunk& chunk, Leaves leaves, 
     if ((leaves & ~keeper.leaves) == 0 && keeper.node->port != asker.port && keeper.node->absent_until <= now)
       found.push_back(&keeper);
   }
-  std::ranges::sort(found, {}, [&](const Keeper* keeper) {
-    return std::pair(keeper->*load / kChildren,
-                     std::hash<Port>()(keeper->node->port) ^ std::hash<Port>()(asker.port));
+  std::ranges::sort(found, {}, [&, own = std::hash<Port>()(asker.port)](const Keeper* keeper) {
+    return std::pair(keeper->*load / kChildren, std::hash<Port>()(keeper->node->port) ^ own);
   });
   return found;
 }
@@ -137,12 +140,16 @@ void Tracker::add_keeper(Region& region, Chunk& chunk, Leaves leaves, const Node
 }
 
 void Tracker::draw_map(Region& region, uint64_t since, const Node& asker, proto::PeerMap& map) {
+  if (since == region.version || !has_time()) return;
   map.set_version(region.version);
-  if (since == region.version) return;
   if (since > region.version) since = 0;
+  uint64_t keepers = 0;
+  const Finally charged(
+      [&] { time_.spend(map.parts_size() + keepers / kKeepersInAMicrosecond, loop_.now()); });
   std::unordered_map<const Node*, int> listed;
   for (auto& [index, chunk] : region.chunks) {
     if (chunk.version <= since) continue;
+    keepers += chunk.keepers.size();
     for (Leaves shown = 0; Keeper * keeper : keepers_for(chunk, 0, asker, &Keeper::in_maps)) {
       if ((keeper->leaves & ~shown) == 0) continue;
       if (map.parts_size() == kMostMapped) return;
@@ -179,6 +186,28 @@ proto::PeerAdvice Tracker::advise(uint64_t file, Leaves leaves, const Port& port
   add_keeper(region, chunk, leaves, asker, loop_.now());
   if (offer.has_map_version()) draw_map(region, offer.map_version(), *asker, *advice.mutable_map());
   return advice;
+}
+
+proto::PeerMap Tracker::tell(uint64_t file, const Port& port, uint32_t ip, const proto::PeerOffer& offer,
+                             const proto::TellRequest::Region& told,
+                             const std::function<std::string(uint64_t chunk)>& digest_of) {
+  const NodeRef teller = node_at(port, {ip, static_cast<uint16_t>(offer.udp_port())});
+  for (const auto& gone : offer.evicted() | std::views::take(kMostEvictionsTold))
+    forget_keeper(gone.file(), gone.chunk(), teller);
+  Region& region = use_region(file, told.chunk());
+  for (const auto& gained : told.gained() | std::views::take(kChunksInRegion)) {
+    const uint64_t index = told.chunk() - told.chunk() % kChunksInRegion + gained.chunk() % kChunksInRegion;
+    Chunk& chunk = chunk_in(region, index);
+    if (std::string digest = digest_of(index); !digest.empty() && digest != chunk.leaf_digest) {
+      chunk.leaf_digest = std::move(digest);
+      region.version = chunk.version = ++version_;
+    }
+    add_keeper(region, chunk, gained.leaves(), teller, {});
+  }
+  proto::PeerMap map;
+  if (told.map_version() != kNoMap) draw_map(region, told.map_version(), *teller, map);
+  time_.spend(kWorkForARegion + told.gained_size(), loop_.now());
+  return map;
 }
 
 }  // namespace wick::files

@@ -25,6 +25,13 @@ class Tracker {
   // readers at a stranger. The digest is empty for a whole chunk.
   proto::PeerAdvice advise(uint64_t file, Leaves leaves, const Port& port, uint32_t ip,
                            const proto::PeerOffer& offer, std::string_view leaf_digest);
+  // The same for one who has the parts already. `digest_of` gives a chunk's, or nothing.
+  proto::PeerMap tell(uint64_t file, const Port& port, uint32_t ip, const proto::PeerOffer& offer,
+                      const proto::TellRequest::Region& told,
+                      const std::function<std::string(uint64_t chunk)>& digest_of);
+
+  // Whether it has used less than its share of the loop. If not, it draws no maps.
+  bool has_time() { return time_.spend(0, loop_.now()); }
 
  private:
   struct Node {
@@ -68,6 +75,9 @@ class Tracker {
   Loop& loop_;
   // About 200 MB/s, with bursts of 32 MB. That is a fifth of a server's link, so a crowd is still referred.
   ByteRation for_hurried_{5ns, 160ms};
+  // It counts microseconds of work, by estimates, and allows a sixth of the loop's time. Names wait behind
+  // it.
+  ByteRation time_{6us, 60ms};
   std::unordered_map<uint64_t, NodeRef> nodes_;  // By address.
   std::map<RegionKey, Region> regions_;
   std::list<RegionKey> by_use_;                               // The latest last.

@@ -104,6 +104,9 @@ class Volumes {
   Result<Bytes> read(const Location& location, DiskPriority priority);
   // The same, but `corrupt` if the chunk's header is damaged, since no rebuilt index would list it then.
   Result<Bytes> read_record(const Location& location, DiskPriority priority);
+  Result<std::weak_ptr<const FilePages>> pages_of(VolumeId volume) {
+    return WICK_TRY(file_of(volume))->pages();
+  }
   bool is_header_of(std::string_view header, const Location& location) const;
   // Whether many reads are waiting, and the disk is getting through them.
   bool has_queue() const;

@@ -58,6 +58,8 @@ class WatchedDisk::File final : public DiskFile {
     return disk_.call([=, file = file_] { return file->read_device(offset, size, priority); });
   }
 
+  std::weak_ptr<const FilePages> pages() override { return file_->pages(); }
+
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
                      DiskPriority priority) override {
     const Instant started = disk_.loop_.now();
