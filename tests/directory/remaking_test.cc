@@ -3,6 +3,7 @@
 
 #include "client/names/trees.h"
 #include "directory/snapshot_testing.h"
+#include "directory/users.h"
 #include "platform/random.h"
 
 namespace wick::test {
@@ -146,6 +147,21 @@ TEST(RemakingCases, ARollbackKeepsSharesAndGivesNoMoreRightsThanItsCallerHas) {
     must(names.unlink(names.at("/show/renamed/f")));
     must(snapshots.roll_back({names.restricted(show, kAllRights & ~kOwn)}, "monday"));
     EXPECT_EQ(names.get("/show/renamed/f").capability.rights, kAllRights & ~kOwn);
+  });
+}
+
+TEST(RemakingCases, AnothersRollbackGetsNoHoldOnWhatWasMovedOut) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability show = names.make("/show");
+    names.make("/private");
+    for (const char* path : {"/show/moved", "/show/stays"}) must(names.write(names.at(path), "work"));
+    must(Snapshots(names.client()).create({show}, "monday"));
+    must(names.rename(names.at("/show/moved"), names.at("/private/moved")));
+    User guest(cluster, "guest");
+    const Capability share = must(names.share(show, kAllRights));
+    EXPECT_EQ(must(Snapshots(guest.names.client()).roll_back({share}, "monday")).names, 1);
+    EXPECT_EQ(names.get("/show/moved").capability.rights, kRead);
+    EXPECT_EQ(names.get("/show/stays").capability.rights, kAllRights);
   });
 }
 

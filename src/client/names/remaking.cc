@@ -32,12 +32,12 @@ bool has_attributes_of(const Entry& present, const Entry& past) {
          (past.kind == EntryKind::directory || present.modified == past.modified);
 }
 
-// A file that has been revoked since keeps its new capability.
-bool is_the_same_thing(const Entry& present, const Entry& past) {
+// A file that has been revoked since keeps its new capability. The past shows no rights beyond `seen`.
+bool is_the_same_thing(const Entry& present, const Entry& past, Rights seen) {
   if (present.kind != past.kind || present.home) return false;
   if (past.kind == EntryKind::symlink) return present.content == past.content;
   return present.capability.same_object(past.capability) &&
-         present.capability.rights == past.capability.rights;
+         (present.capability.rights & seen) == past.capability.rights;
 }
 
 NameChange making(const Entry& past) {
@@ -257,7 +257,9 @@ class Remaker {
                     std::vector<NameChange>& changes) {
     const std::string path = folder.path + "/" + past.name;
     if (!past.home) WICK_TRY(redirect(past));
-    const bool is_in_place = present && (past.home ? present->home : is_the_same_thing(*present, past));
+    const bool is_in_place =
+        present && (past.home ? present->home
+                              : is_the_same_thing(*present, past, folders_.front().past.capability.rights));
     if (is_in_place && !has_attributes_of(*present, past) && goes_ahead("restore", path))
       changes.push_back({past.name, NameChange::SetAttributes{}, attributes_of(past)});
     if (past.home) return {};

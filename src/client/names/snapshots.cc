@@ -43,6 +43,7 @@ Result<std::optional<Entry>> open_shelf(const Client& client, const Capability& 
 
 Result<Capability> unsealed_top(const Client& client, const Capability& directory, std::string_view name) {
   proto::SnapshotRequest request;
+  *request.mutable_origin() = name_calls::origin_of(client);
   request.set_name(std::string(name));
   return Capability::from_wire(
       WICK_TRY(ask_about_snapshots(client, directory, &DirectorySnapshotsStub::unseal, request))

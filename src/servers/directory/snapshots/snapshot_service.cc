@@ -43,12 +43,13 @@ stored::Cuts only(const stored::Cut& cut) {
   return one;
 }
 
-Result<proto::Granted> unsealed_top(View& view, const NameGroup& names, const Call& call, uint64_t top) {
+Result<proto::Granted> unsealed_top(View& view, const NameGroup& names, const Call& call, uint64_t top,
+                                    Rights keep = kAllRights) {
   WICK_TRY(load_directory(view, call.object(), call.generation));
   const uint64_t generation = WICK_TRY(load_frozen(view, top, FrozenForm::unsealed)).generation();
   proto::Granted granted;
   granted.set_capability(
-      names.keys().make(top, generation, call.capability.rights, call.capability.grant).wire());
+      names.keys().make(top, generation, call.capability.rights & keep, call.capability.grant).wire());
   return granted;
 }
 
@@ -204,7 +205,10 @@ Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::Snapshot
   WICK_TRY(check_name(request.name()));
   return names_.read([&](View& view) -> Result<proto::Granted> {
     const stored::Entry entry = WICK_TRY(find_snapshot(view, call.object(), request.name()));
-    return unsealed_top(view, names_, call, entry.object());
+    // Anybody else may have come later, and must get no hold on what has been moved out of the tree since.
+    const uint64_t caller = author_of(call, request.origin()).value_or(proto::Author()).account();
+    const bool had_the_rights = caller == entry.by().account() || caller == kFounderAccount;
+    return unsealed_top(view, names_, call, entry.object(), had_the_rights ? kAllRights : kRead);
   });
 }
 
