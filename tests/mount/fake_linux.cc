@@ -17,8 +17,6 @@ using mount::Inode;
 using mount::InodeRef;
 using mount::WriteKind;
 
-constexpr size_t kLargestWrite = 24;
-
 Error stale() { return {Code::version_conflict, "ESTALE"}; }
 
 }  // namespace
@@ -407,7 +405,7 @@ Result<void> FakeLinux::write(int descriptor, uint64_t offset, std::string_view 
   const auto lock = node->lock.acquire();
   if (appends) offset = node->size;
   while (!data.empty()) {
-    const std::string part(data.substr(0, std::min(kLargestWrite, kPageSize - offset % kPageSize)));
+    const std::string part(data.substr(0, part_size(offset)));
     const auto locked = node->page_lock.acquire();
     if (const auto page = node->pages.find(offset / kPageSize); page != node->pages.end())
       page->second->bytes.replace(offset % kPageSize, part.size(), part);

@@ -18,6 +18,8 @@ enum class Flaw : uint8_t { none, keeps_pages, takes_no_lock, hides_readers };
 class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
  public:
   static constexpr size_t kPageSize = 32;
+  // The most of a write call that one request carries, from this offset on.
+  static size_t part_size(uint64_t offset) { return std::min<size_t>(24, kPageSize - offset % kPageSize); }
 
   FakeLinux(const Client& user, Flaw flaw);
   ~FakeLinux() override;

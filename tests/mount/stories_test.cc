@@ -127,8 +127,13 @@ class Story {
     model_.empty(by.machine, by.process,
                  any(by.machine, [](const Descriptor& each) { return each.way == kLog; }));
   }
+  // Only an append is published whole. As on a local disk, another write may show part by part.
   void note_write(const Descriptor& by, size_t place, const std::string& text) {
-    model_.change(by.machine, {by.way == kLog ? Kind::append : Kind::write, place, text}, writers_ > 1);
+    if (by.way == kLog) return model_.change(by.machine, {Kind::append, 0, text}, true);
+    for (size_t at = 0, size = 0; at < text.size(); at += size) {
+      size = FakeLinux::part_size(place + at);
+      model_.change(by.machine, {Kind::write, place + at, text.substr(at, size)}, writers_ > 1);
+    }
   }
   // For one that has left the list.
   void note_close(const Descriptor& closed) {
