@@ -29,4 +29,7 @@ Its first 1,200 runs took two minutes on four cores, and four failed.
 
 Both bugs showed on real mounts at the first try, once their stories were known.
 
+Of the next 2,900 runs, four failed. In three the model was too strict, since only an append is published whole. In the fourth an appender's open had been sent back once, and the inode that it found next was given up at
+another's release, so it got `ESTALE`. A saved draft is now kept while such a writer is on its way. That race has not been staged on a real mount.
+
 Three flaws can be planted in the fake: it keeps pages that it is told to drop, takes turns without the file's lock, or hides its readers. They give wrong bytes, torn lines and zeros, as on the real Linux.

@@ -117,10 +117,12 @@ Result<void> release_file(Core& core, const InodeRef& inode, uint64_t handle) {
   if (--inode->handles == 0) {
     inode->hold = nullptr;
     inode->split_from = nullptr;
-    // Linux may keep the inode for good, and the servers would keep the draft's bytes as long.
+    // Linux may keep the inode for good, and the servers would keep the draft's bytes as long. But a writer
+    // that has been sent back once may have been given this inode, and cannot be sent on.
     if (Writing* writing = inode->writing.get();
         writing != nullptr && inode->superseded &&
-        (writing->is(DraftState::saved) || (writing->spoiled() && !core.processes.for_job()))) {
+        (writing->is(DraftState::saved) ? !core.retries.awaits_writer(*inode)
+                                        : writing->spoiled() && !core.processes.for_job())) {
       inode->emptied = true;
       writing->draft = nullptr;
       writing->hold = nullptr;
