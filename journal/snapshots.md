@@ -39,6 +39,7 @@ two checks cover for each other, and a round that outlasts its pause has mostly 
 | `rm -r` of the top | It empties the tree, and fails there | The snapshots would go with the accident that they are for |
 | A revoked directory | Its snapshots stay readable | Putting one freelancer out would have ended a shot's snapshots. A sealed copy stays too |
 | Rights in a rollback | An unsealed form that only listings take | With only `r`, every file that came back could not be revoked, and links lost `w`. With `w` in ordinary frozen capabilities, each planner would need a check |
+| Links in a snapshot | They have no rights | At first they led to the live directory, read-only. A guest who came after a link's removal could then read what was written there later. Asking whether the link still exists would miss a folder that was moved away with it |
 | Whose rollback gets them | The taker's and the founder's | At first it was anybody's with `rwd`. A guest who came later could then destroy a file that had been moved out to a private folder |
 | `restore -r --at` | The history's wall times, on the client | Ticks run hours ahead after a recovery. A moved file is looked for within the tree, so the restore gives nothing that was moved away |
 | `seal` and `export` while a group is down | After 5 s they read the live tree, as before | They would otherwise need every group, where they had needed only their tree's |

@@ -153,13 +153,17 @@ TEST(RemakingCases, ARollbackKeepsSharesAndGivesNoMoreRightsThanItsCallerHas) {
 TEST(RemakingCases, AnothersRollbackGetsNoHoldOnWhatWasMovedOut) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability show = names.make("/show");
-    names.make("/private");
+    const Capability secret = names.make("/private");
+    for (const char* path : {"/show/link", "/show/slip"}) must(names.link(names.at(path), secret));
     for (const char* path : {"/show/moved", "/show/stays"}) must(names.write(names.at(path), "work"));
     must(Snapshots(names.client()).create({show}, "monday"));
     must(names.rename(names.at("/show/moved"), names.at("/private/moved")));
+    must(names.unlink(names.at("/show/slip")));
     User guest(cluster, "guest");
     const Capability share = must(names.share(show, kAllRights));
-    EXPECT_EQ(must(Snapshots(guest.names.client()).roll_back({share}, "monday")).names, 1);
+    EXPECT_CODE(Snapshots(guest.names.client()).roll_back({share}, "monday"), Code::incomplete);
+    EXPECT_EQ(names.names_in({show}), (std::vector<std::string>{"link", "moved", "stays"}));
+    EXPECT_EQ(names.get("/show/link").capability.rights, kAllRights);
     EXPECT_EQ(names.get("/show/moved").capability.rights, kRead);
     EXPECT_EQ(names.get("/show/stays").capability.rights, kAllRights);
   });

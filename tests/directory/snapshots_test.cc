@@ -40,7 +40,8 @@ TEST(Snapshots, AreReadOnlyAndUnlistedAndGiveNoRightThatThePathDidNot) {
     EXPECT_EQ(names.get("/show/.snapshots/monday/shot0/frames/f").capability.rights, kRead);
     EXPECT_EQ(names.get("/show/.snapshots/monday/drop-box").capability.rights, 0);
     const Entry library = names.get("/show/.snapshots/monday/library");
-    EXPECT_EQ(library.capability, names.restricted(secret, kRead));
+    EXPECT_EQ(library.capability, names.restricted(secret, 0));
+    EXPECT_CODE(names.lookup(names.at("/show/.snapshots/monday/library/later")), Code::denied);
     EXPECT_FALSE(library.sealed);
 
     EXPECT_CODE(names.put("/show/.snapshots/monday/new", "x"), Code::denied);

@@ -256,6 +256,11 @@ class Remaker {
   Result<void> plan(const Folder& folder, Entry& past, std::optional<Entry> present,
                     std::vector<NameChange>& changes) {
     const std::string path = folder.path + "/" + past.name;
+    if (!past.home && past.kind != EntryKind::symlink && past.kind != EntryKind::file &&
+        past.capability.rights == 0) {
+      if (present && present->capability.same_object(past.capability)) return {};
+      return fail(Code::denied, "it is a link, which only whoever took the snapshot can bring back");
+    }
     if (!past.home) WICK_TRY(redirect(past));
     const bool is_in_place =
         present && (past.home ? present->home

@@ -66,8 +66,10 @@ Result<stored::Directory> open_directory(View& view, const NameGroup& names, con
     return fail(Code::not_directory, "the capability is not for a directory");
   }
   auto directory = WICK_TRY(load_directory(view, object));
-  if (may_be_unsealed && directory.has_as_of() && !names.verify(capability, directory.generation()))
-    directory = WICK_TRY(load_frozen(view, object, FrozenForm::unsealed));
+  for (const FrozenForm form : {FrozenForm::unsealed, FrozenForm::unsealed_with_links}) {
+    if (may_be_unsealed && directory.has_as_of() && !names.verify(capability, directory.generation()))
+      directory = WICK_TRY(load_frozen(view, object, form));
+  }
   if (const auto verdict = names.verify(capability, directory.generation()); !verdict) {
     // A refusal reveals a revocation, so it too must wait for the caches.
     view.observe({object});
@@ -146,7 +148,7 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_mode(entry.mode());
   out.set_modified(entry.has_modified() ? entry.modified() : entry.changed());
   out.set_home(entry.home());
-  // A link in a snapshot leads to the live directory.
+  // A link in a snapshot stands for the live directory.
   const bool is_link = kind == EntryKind::directory && !entry.home() && directory.has_as_of();
   out.set_sealed((directory.sealed() && !is_link) || entry.sealed());
   out.set_serial(entry.serial());

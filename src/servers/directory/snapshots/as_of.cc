@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kKeysInAStretch = 256;
 constexpr size_t kStretchesInATurn = 20;
-constexpr uint64_t kSaltOfUnsealed = uint64_t{1} << 63;
+constexpr int kFormShift = 62;  // The form is in the top bits of the salt with which a directory is read.
 
 using Stretch = std::map<std::string, std::optional<stored::Entry>>;
 
@@ -29,6 +29,9 @@ std::optional<stored::Entry> freeze(std::optional<stored::Entry> entry, const st
     entry->set_object(frozen_number(entry->object(), slot_of_cut(cut.id())));
     entry->set_generation(entry->generation() + cut.salt());
   }
+  const bool leads_to_live = kind_of(*entry) != EntryKind::file && !entry->home() && !entry->sealed();
+  if (leads_to_live && static_cast<FrozenForm>(cut.salt() >> kFormShift) != FrozenForm::unsealed_with_links)
+    restrict_entry(*entry, 0);
   entry->clear_outdated();
   return entry;
 }
@@ -127,7 +130,8 @@ Result<stored::Directory> load_frozen(View& view, uint64_t object, FrozenForm fo
     return fail(Code::not_found, "the directory did not exist when the snapshot was taken");
   stored::Directory frozen;
   *frozen.mutable_as_of() = cut->point();
-  if (form == FrozenForm::unsealed) frozen.mutable_as_of()->set_salt(cut->point().salt() + kSaltOfUnsealed);
+  frozen.mutable_as_of()->set_salt(cut->point().salt() >> 2 | uint64_t{std::to_underlying(form)}
+                                                                  << kFormShift);
   frozen.set_generation(then->generation() + frozen.as_of().salt());
   frozen.set_version(then->version());
   frozen.set_entries(then->entries());
@@ -138,8 +142,12 @@ Result<stored::Directory> load_frozen(View& view, uint64_t object, FrozenForm fo
 
 Result<stored::Directory> load_frozen(View& view, uint64_t object, std::optional<uint64_t> generation) {
   stored::Directory sealed = WICK_TRY(load_frozen(view, object));
-  if (!sealed.has_as_of() || generation != sealed.generation() + kSaltOfUnsealed) return sealed;
-  return load_frozen(view, object, FrozenForm::unsealed);
+  for (const FrozenForm form : {FrozenForm::unsealed, FrozenForm::unsealed_with_links}) {
+    if (sealed.has_as_of() &&
+        generation == sealed.generation() + (uint64_t{std::to_underlying(form)} << kFormShift))
+      return load_frozen(view, object, form);
+  }
+  return sealed;
 }
 
 std::optional<stored::Entry> frozen_entry(View& view, uint64_t object, const stored::Directory& directory,

@@ -17,10 +17,12 @@ std::optional<stored::Cut> cut_in_slot(View& view, uint16_t slot);
 std::optional<stored::Cut> find_cut(View& view, const stored::CutPoint& point);
 
 // A group that lacks the cut refuses, since it cannot tell what the cut showed.
-// The unsealed form has another generation, so only the calls that look for it take its capability.
-enum class FrozenForm : uint8_t { sealed, unsealed };
+// The unsealed forms have other generations, so only the calls that look for them take their capabilities. A
+// link leads to something live, which its reader may never have been given, so only the last has links with
+// rights.
+enum class FrozenForm : uint8_t { sealed, unsealed, unsealed_with_links };
 Result<stored::Directory> load_frozen(View& view, uint64_t object, FrozenForm form = FrozenForm::sealed);
-// The form that has this generation, if either has.
+// The form that has this generation, if any has.
 Result<stored::Directory> load_frozen(View& view, uint64_t object, std::optional<uint64_t> generation);
 // `directory` is from `load_frozen`.
 std::optional<stored::Entry> frozen_entry(View& view, uint64_t object, const stored::Directory& directory,

@@ -44,9 +44,11 @@ stored::Cuts only(const stored::Cut& cut) {
 }
 
 Result<proto::Granted> unsealed_top(View& view, const NameGroup& names, const Call& call, uint64_t top,
-                                    Rights keep = kAllRights) {
+                                    bool had_the_rights = true) {
   WICK_TRY(load_directory(view, call.object(), call.generation));
-  const uint64_t generation = WICK_TRY(load_frozen(view, top, FrozenForm::unsealed)).generation();
+  const FrozenForm form = had_the_rights ? FrozenForm::unsealed_with_links : FrozenForm::unsealed;
+  const Rights keep = had_the_rights ? kAllRights : kRead;
+  const uint64_t generation = WICK_TRY(load_frozen(view, top, form)).generation();
   proto::Granted granted;
   granted.set_capability(
       names.keys().make(top, generation, call.capability.rights & keep, call.capability.grant).wire());
@@ -208,7 +210,7 @@ Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::Snapshot
     // Anybody else may have come later, and must get no hold on what has been moved out of the tree since.
     const uint64_t caller = author_of(call, request.origin()).value_or(proto::Author()).account();
     const bool had_the_rights = caller == entry.by().account() || caller == kFounderAccount;
-    return unsealed_top(view, names_, call, entry.object(), had_the_rights ? kAllRights : kRead);
+    return unsealed_top(view, names_, call, entry.object(), had_the_rights);
   });
 }
 
