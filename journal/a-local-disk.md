@@ -74,5 +74,5 @@ A job's requests include Linux's own, such as `FORGET`. A commit is one call tha
 
 Samba's puts, gets, renames and removals differed from the disk's in two stated limits: it cannot keep DOS attributes in extended ones, nor overwrite a file that has two names.
 
-Workers that made random calls and were killed at random, on two mounts and in jobs, while the servers were paused, crashed nothing. They found [a fence](bugs/one-move-holds-up-every-failure.md) and
+Workers that made random calls and were killed at random, on two mounts and in jobs, while the servers were paused, found [a crash](bugs/killed-close-crashes-a-processor.md#the-same-at-a-jobs-end), and [a fence](bugs/one-move-holds-up-every-failure.md) and
 [a rename](bugs/second-rename-waits-for-itself.md) that never ended. Once, before that rename was mended, a job's killed processes waited for over 25 s in `write` and `fstat`, and the job then succeeded. That is unexplained, and 25 more runs of those calls did not show it.

@@ -7,3 +7,9 @@
 **Fix.** After its waits, a close goes on only with the draft that it began with. A newer one may be private, so merely checking that there is one would have published half a file.
 An append that waits for another version of its log had the same gap, by reading.
 `test_mount_killed_closes.py` stages it, and crashed the processor at its first try.
+
+## The same at a job's end
+
+**Found by** random kills under UBSan, once in 17 rounds. A killed process's `unlink` of a held file was still under way when the job succeeded. The settlement gathered the held files, then waited for such changes, and then published one that had lost its name.
+
+**Fix.** It waits first. Every request that may change something now counts from its start, where only names and attributes did, and only after their first waits.

@@ -38,6 +38,25 @@ if os.fork() == 0:
 os.wait()
 """
 
+# The first child leaves a held file, and the second is killed while it removes that.
+REMOVER = """
+import ctypes, os, signal
+libc = ctypes.CDLL(None)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+if os.fork() == 0:
+    os.write(os.open("TOKEN", os.O_WRONLY | os.O_TRUNC), b"half")
+    os.kill(os.getpid(), signal.SIGTERM)
+os.wait()
+os.fsync(os.open(".", os.O_RDONLY))
+libc.prctl(15, b"TOKEN-job")
+if os.fork() == 0:
+    libc.prctl(15, b"TOKEN-ready")
+    signal.sigwait([signal.SIGUSR1])
+    libc.prctl(15, b"TOKEN-remove")
+    os.unlink("TOKEN")
+os.wait()
+"""
+
 RENAME = "import os, sys; input(); print(flush=True); os.rename(*sys.argv[1:])"
 
 
@@ -86,6 +105,29 @@ class KilledCloses(MountTest):
             self.cluster.run("fault", "resume", "s0", "s1", "s2")
         self.assertEqual(job.wait(120), 0)
         self.assertEqual([(self.b / name).read_text() for name in ("edited", "mapped")], ["newer", "new"])
+
+    def test_a_job_ends_while_a_held_files_removal_is_under_way(self):
+        # At the top of a mount, a held file is looked up without the servers.
+        token = os.urandom(4).hex()
+        file = self.mounts[0].path / token
+        file.write_text("old")
+        job = self.enterContext(self.cluster.start(
+            "run", "--cwd", "/", "--", "/usr/bin/python3", "-c", REMOVER.replace("TOKEN", token),
+            stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        self.addCleanup(job.kill)
+        remover = eventually(lambda: process_named(f"{token}-ready"))
+        self.cluster.run("fault", "pause", "s0", "s1", "s2")
+        try:
+            os.kill(int(remover.name), signal.SIGUSR1)
+            eventually(lambda: process_named(f"{token}-remove"))
+            eventually(lambda: "request_wait" in (remover / "wchan").read_text())
+            os.kill(int(remover.name), signal.SIGKILL)
+            eventually(lambda: not process_named(f"{token}-job"))
+        finally:
+            self.cluster.run("fault", "resume", "s0", "s1", "s2")
+        self.assertEqual(job.wait(120), 0)
+        # It may have been killed before it asked.
+        self.assertIn(file.exists() and file.read_text(), (False, "half"))
 
     def rename_again(self, *second):
         # New files at the top of a mount are looked up without the servers.

@@ -1,4 +1,4 @@
-// The changes of names and attributes that may yet take effect.
+// The changes that may yet take effect.
 //
 // A job that succeeds is not fenced, so it must leave none behind: not one whose process was killed while it
 // waited, nor one that timed out.

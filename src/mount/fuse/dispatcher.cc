@@ -208,6 +208,7 @@ void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... argument
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
     WICK_TRY(settle_names(tree, rest...));
+    const auto open = tree.open_changes.begin();
     const Finally fence([&] { (fence_draft(tree, request, rest), ...); });
     const auto attempt = [&]() -> Result<void> {
       WICK_TRY(before_change(tree, rest...));

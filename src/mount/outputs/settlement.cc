@@ -20,7 +20,7 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   for (const InodeRef& inode : tree_.drafts.held_files()) {
     if (inode->unpublished())
       failures_.spoil(*inode, DraftState::unfinished, {Code::io, "the task did not succeed"});
-    if (inode->writing->spoiled()) failures_.keep(*inode);
+    if (inode->writing && inode->writing->spoiled()) failures_.keep(*inode);
   }
   tree_.drafts.forget_held();
   // No fence will stop the changes that a spawned process has sent, so its end waits for them.
@@ -31,11 +31,13 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
 }
 
 Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict) {
+  // A killed process's change goes on unheard, and may yet move or remove a held file.
+  const Result<void> changed = command_succeeded ? tree_.open_changes.settle() : Result<void>();
   tree_.drafts.finish_open_files();
   if (failures_.first()) return fail(*failures_.first());
   if (!command_succeeded) return {};
+  WICK_TRY(changed);
   const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
-  WICK_TRY(tree_.open_changes.settle());
   // The processor asks the servers about logs.
   if (tree_.outputs.has_logs()) tree_.drafts.wait_for_releases();
   const auto has_looked_at = [this](const std::string& path) {
