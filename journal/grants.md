@@ -25,6 +25,7 @@ The price is that a lookup through a link needs the number of a union, so each s
 - **That it is enough to end the grants and then revoke.** In between, a guest who follows a fresh link gets a new number with the same anchor. So an anchor has a generation, and stays ended.
 - **That a moved file is as good as a copy.** Its bytes are, but a move out and back would leave the guest a lasting capability for the owner's file, with `d`.
 - **That a mount's check of `ln` covered links to directories.** Their symlinks' inodes have no parent. A job could so have copied its user's shares into a thief's folder, which its system test showed.
+- **That a job could follow the founder's links with no grant.** It then outlived a revocation, and could move folders out. A processor now gets the link's anchor, which is the same for every user.
 - **That `seal` could go on linking.** An asset that an artist had sealed into a share would have died with their login. It now makes files of its own there.
 
 ## Jobs

@@ -18,6 +18,7 @@ namespace {
 
 constexpr int kCallsBefore = 400;
 constexpr int kCallsAfter = 100;
+constexpr int kMostVisits = 3;
 constexpr std::array kNames = {"a", "b", "c", "f"};
 
 class Guest {
@@ -38,6 +39,8 @@ class Guest {
   void explore() {
     for (size_t next = 0; next < directories_.size(); ++next) {
       const Capability directory = directories_[next];
+      // Loops of links give one directory any number of grants.
+      if (!names_.info(directory) || ++visits_[directory.object] > kMostVisits) continue;
       for (const char* name : kNames) {
         const Target target{directory, {name}};
         note(names_.lookup(target));
@@ -131,6 +134,7 @@ class Guest {
   std::set<uint64_t> restored_;
   std::vector<Capability> directories_;
   std::vector<Capability> files_;
+  std::map<uint64_t, int> visits_;
   int links_ = 0;
 };
 

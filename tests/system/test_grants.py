@@ -1,6 +1,7 @@
 """Revoking a shared directory ends what was got through it: on a mount, in a job, and in Python."""
 
 import errno
+import fcntl
 import os
 import time
 import tomllib
@@ -8,7 +9,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 from mounts import Mount, failing_with, shell
 
 import wick
@@ -114,6 +115,38 @@ class Grants(ClusterTest):
         self.assertEqual(self.as_guest("cat", "/own"), "still")
         self.assertEqual(self.cluster.text("ls", f"{self.tree}/sub").split(), ["f", "later"])
 
+    def test_so_does_one_inside_an_administrators_link(self) -> None:
+        self.cluster.run("ln", self.tree, f"/users/{self.user}/given")
+        self.as_guest("run", "--cwd", "/", "--", "mv", "given", "shared2")
+        self.as_guest("rm", "/shared")
+        self.as_guest("mv", "/shared2", "/shared")
+        self.test_a_job_moves_nothing_between_a_share_and_its_home()
+        self.test_a_running_job_loses_the_share_and_nothing_else()
+
+    @known_bug("a guest who keeps a share of a subfolder keeps what they have linked into that")
+    def test_a_link_in_a_narrower_share_ends(self) -> None:
+        self.cluster.run("mkdir", f"{self.tree}/inbox")
+        self.as_guest("ln", self.cluster.text("cap", "restrict", f"{self.tree}/inbox", "rw"), "/inbox")
+        self.as_guest("ln", "/shared/sub", "/shared/inbox/peek")
+        self.revoke()
+        self.cluster.error("cat", "/inbox/peek/later", env=self.guest)
+
+    @known_bug("a revoked guest keeps their locks")
+    def test_a_guests_lock_ends(self) -> None:
+        own = Mount(self.cluster, "w0")
+        self.addCleanup(own.close)
+        with open(self.mount() / "shared/sub/f") as held, open(f"{own.path}{self.tree}/sub/f") as wanted:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            self.revoke()
+            shell(f"flock -n {wanted.name} true", own.path)
+
+    @known_bug("a name that was linked from behind one's own link ends when that directory is revoked")
+    def test_a_users_own_link_outlasts_their_revocation(self) -> None:
+        for words in ("mkdir /work", "put - /work/a", "ln /work /short", "ln /short/a /work/b",
+                      "cap revoke /work"):
+            self.as_guest(*words.split())
+        self.as_guest("cat", "/work/b")
+
     def test_a_job_moves_nothing_between_a_share_and_its_home(self) -> None:
         self.as_guest("mkdir", "/bag")
         self.as_guest("ln", "/bag", "/link")
@@ -149,7 +182,8 @@ for call, old, new in ((os.rename, "bag", "shared/bag"), (os.rename, "shared/sub
         whole = self.cluster.text("cap", "restrict", self.tree, "rwdo")
         self.as_guest("snapshot", "create", f"{whole}/sub", "then")
         self.cluster.run("snapshot", "create", self.tree, "all")
-        noted = [self.as_guest("cap", "show", f"{whole}/sub/.snapshots{below}") for below in ("", "/then", "/then/f")]
+        noted = [self.as_guest("cap", "show", f"{whole}/sub/.snapshots{below}")
+                 for below in ("", "/then", "/then/f")]
         noted.append(self.cluster.text("cap", "restrict", f"{self.tree}/.snapshots/all", "r"))
         for each in noted:
             self.as_guest("stat", each)
@@ -177,7 +211,8 @@ for call, old, new in ((os.rename, "bag", "shared/bag"), (os.rename, "shared/sub
         self.cluster.run("ln", f"/users/{self.user}", f"/users/{self.user}-twin")
         twin = {"WICK_LOGIN": self.cluster.text("user", "add", f"{self.user}-twin")}
         old_root = tomllib.loads(Path(self.guest["WICK_LOGIN"]).read_text())["root"]
-        noted, theirs = (self.cluster.text("cap", "show", "/shared/sub", env=each) for each in (self.guest, twin))
+        noted, theirs = (self.cluster.text("cap", "show", "/shared/sub", env=each)
+                         for each in (self.guest, twin))
         self.cluster.run("user", "renew", self.user)
         for ended in (old_root, noted):
             self.cluster.error("ls", ended, env=twin)
@@ -189,7 +224,8 @@ for call, old, new in ((os.rename, "bag", "shared/bag"), (os.rename, "shared/sub
         guest = {"WICK_LOGIN": cluster.text("user", "add", "guest")}
         for name in ("kept", "ended"):
             cluster.run("mkdir", "-p", f"/{name}/sub")
-            cluster.run("ln", f"{cluster.text('cap', 'restrict', f'/{name}', 'r')}/sub", f"/{name}", env=guest)
+            share = cluster.text("cap", "restrict", f"/{name}", "r")
+            cluster.run("ln", f"{share}/sub", f"/{name}", env=guest)
         cluster.run("cap", "revoke", "/ended")
         cluster.run("cluster", "rekey", "--yes")
         cluster.run("user", "renew", "guest", "--keep-jobs")

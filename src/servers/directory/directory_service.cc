@@ -53,9 +53,10 @@ void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, uint64_
     spares.Add(keys.make(object, generation, parent.rights, parent.grant).wire());
 }
 
-// They get another reply to the same request.
-void forbid_reuse_for_old_clients(View& view, const Capability& start, const stored::Entry& entry) {
-  if (start.grant == GrantId::none && entry.grant() != 0) view.forbid_reuse();
+// Old clients and processors get another reply to the same request.
+void forbid_reuse_of_links(View& view, const Capability& start, const stored::Entry& entry) {
+  if (start.grant == GrantId::none && (entry.grant() != 0 || is_link_to_directory(entry)))
+    view.forbid_reuse();
 }
 
 // It asks the directory's group only if that has skipped numbers.
@@ -127,7 +128,7 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Call& call,
                               request.claimant());
     }
     if (!entry) return no_such_name(name);
-    forbid_reuse_for_old_clients(view, start, *entry);
+    forbid_reuse_of_links(view, start, *entry);
     if (walked == request.names_size() || kind_of(*entry) != EntryKind::directory ||
         group_of(entry->object()) != names_.id()) {
       proto::LookupReply reply;
@@ -168,7 +169,7 @@ Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& cal
   bool has_grants = true;
   const auto add = [&](std::string_view name, const stored::Entry& entry) {
     has_grants &= viewer.show(call.capability, directory, name, entry, *reply.add_entries());
-    forbid_reuse_for_old_clients(view, call.capability, entry);
+    forbid_reuse_of_links(view, call.capability, entry);
     if (stored_entries != nullptr) stored_entries->push_back(entry);
     bytes += name.size() + entry.content().size();
     return reply.entries_size() < kPageEntries && bytes < kPageBytes;

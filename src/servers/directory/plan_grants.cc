@@ -25,7 +25,8 @@ Result<GrantId> Planner::grant_to_store(GrantId linked, const stored::Entry& ent
 
 Result<Plan> Planner::finish() {
   const GrantId own = call_.capability.grant;
-  if (own == GrantId::none) return std::move(plan_);
+  const Viewer viewer(names_, call_);
+  if (own == GrantId::none && viewer.kind() != Viewer::Kind::processor) return std::move(plan_);
   for (stored::Step& step : plan_.steps) {
     if (step.grant() == 0) step.set_grant(std::to_underlying(own));
     if (!step.has_shown_rights()) continue;
@@ -36,9 +37,10 @@ Result<Plan> Planner::finish() {
       }));
     }
     const stored::Entry& shown = present.version() != 0 ? present : step.put().entry();
-    if (evident_grant(own, shown)) continue;
+    const std::optional<GrantId> grant = WICK_TRY(viewer.ask_for_grant(call_.capability, shown));
+    if (!grant) continue;
     if (present.version() != 0) step.set_planned(present.version());
-    step.set_shown_grant(std::to_underlying(WICK_TRY(grant_through(names_, own, shown))));
+    step.set_shown_grant(std::to_underlying(*grant));
   }
   return std::move(plan_);
 }

@@ -37,8 +37,8 @@ int64_t time_after_put(const ClaimTable::Claims& on_name, int64_t before, int64_
 
 // If the name has become a link since the plan was made, the reply has a dead capability.
 GrantId shown_grant(const Step& step, const stored::Entry& entry) {
-  return evident_grant(GrantId{step.grant()}, entry)
-      .value_or(step.shown_grant() != 0 ? GrantId{step.shown_grant()} : GrantId::ended);
+  if (step.shown_grant() != 0) return GrantId{step.shown_grant()};
+  return evident_grant(GrantId{step.grant()}, entry).value_or(GrantId::ended);
 }
 
 // Whether the name goes on standing for the same thing.

@@ -16,8 +16,8 @@ proto::Derivation derivation_of(GrantId of_directory, const stored::Entry& entry
 }
 
 Viewer::Kind kind_of_caller(const Call& call) {
-  if (is_open(Gate::grants, call.version)) return Viewer::Kind::present;
   const bool is_processor = call.pass && wick::kind_of(call.pass->object) == ObjectKind::pool_pass;
+  if (is_open(Gate::grants, call.version)) return is_processor ? Viewer::Kind::processor : Viewer::Kind::desk;
   return is_processor ? Viewer::Kind::old_processor : Viewer::Kind::old_desk;
 }
 
@@ -36,8 +36,22 @@ Result<GrantId> grant_through(NameGroup& names, GrantId of_directory, const stor
 
 Viewer::Viewer(NameGroup& names, const Call& call) : names_(names), kind_(kind_of_caller(call)) {}
 
+// A job's root has lost its login's grant, but what the job finds behind a link must still end with that.
+std::optional<GrantId> Viewer::evident(const Capability& directory, const stored::Entry& entry) const {
+  if (kind_ == Kind::processor && entry.grant() == 0 && is_link_to_directory(entry) &&
+      is_open(Gate::grants, names_.group().version()))
+    return std::nullopt;
+  return evident_grant(directory.grant, entry);
+}
+
+Result<std::optional<GrantId>> Viewer::ask_for_grant(const Capability& directory,
+                                                     const stored::Entry& entry) const {
+  if (evident(directory, entry)) return std::nullopt;
+  return WICK_TRY(names_.grants().derive(derivation_of(directory.grant, entry)));
+}
+
 std::optional<GrantId> Viewer::grant_of(const Capability& directory, const stored::Entry& entry) const {
-  if (const auto evident = evident_grant(directory.grant, entry)) return evident;
+  if (const auto grant = evident(directory, entry)) return grant;
   return names_.grants().derive_at_once(derivation_of(directory.grant, entry));
 }
 
@@ -46,7 +60,7 @@ bool Viewer::show(const Capability& directory, const stored::Directory& record, 
   const std::optional<GrantId> grant = grant_of(directory, entry);
   const GrantId shown = grant.value_or(GrantId::ended);
   export_entry(names_.keys(), record, directory.rights, shown, name, entry, out);
-  if (kind_ == Kind::present || shown == GrantId::none || entry.object() == 0) return grant.has_value();
+  if (!is_old() || shown == GrantId::none || entry.object() == 0) return grant.has_value();
   // A processor shows its jobs no capability, so it can do without the grant. Anybody may pose as an old
   // desk, so that sees a dead link.
   Capability plain =

@@ -19,7 +19,7 @@ Result<GrantId> grant_through(NameGroup& names, GrantId of_directory, const stor
 class Viewer {
  public:
   // A 0.4.0 client refuses any reply that has a grant.
-  enum class Kind : uint8_t { present, old_desk, old_processor };
+  enum class Kind : uint8_t { desk, processor, old_desk, old_processor };
 
   Viewer(NameGroup& names, const Call& call);
 
@@ -29,9 +29,15 @@ class Viewer {
   [[nodiscard]] bool show(const Capability& directory, const stored::Directory& record, std::string_view name,
                           const stored::Entry& entry, proto::NameEntry& out) const;
 
+  // As `grant_of`, but it blocks if it must ask. Nothing if the grant is evident.
+  Result<std::optional<GrantId>> ask_for_grant(const Capability& directory, const stored::Entry& entry) const;
+
   Kind kind() const { return kind_; }
+  bool is_old() const { return kind_ == Kind::old_desk || kind_ == Kind::old_processor; }
 
  private:
+  std::optional<GrantId> evident(const Capability& directory, const stored::Entry& entry) const;
+
   NameGroup& names_;
   Kind kind_;
 };

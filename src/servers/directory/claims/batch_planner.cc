@@ -88,6 +88,7 @@ class BatchPlanner {
     Call call;
     call.from = call_.from;
     call.pass = call_.pass;
+    call.version = call_.version;
     call.capability = WICK_TRY(Capability::from_wire(part.directory()));
     call.message.bulk = call_.message.bulk.slice(bulk_used_, part.bulk_size());
     bulk_used_ += call.message.bulk.size();
