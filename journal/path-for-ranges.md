@@ -76,5 +76,8 @@ The later runs also have [stored leaf hashes](stored-leaf-hashes.md), but not th
 | Core-seconds for each GB: servers | 5.7 | 3.8 to 4.5 | 6.3 | 4.2 |
 | Processors | 12.6 | 10.5 to 12.9 | 3.9 | 4.2 |
 
+With 2% loss, a round trip of 1 ms and no offload, the same pool ran once on each, this time with the store of pages and live profiles too. Calls fell from 68,000 to 14,800, and bytes on the wire from 1.46 to 1.28.
+Core-seconds for each GB fell from 10.3 to 7.8 on the servers, and from 20.0 to 15.7 on the processors. Channels went back to small packets 21 times, against once, because one lost packet of asks counted as many losses. It now counts as one.
+
 Servers send more, since a tile that no map shows is no longer referred. In a profile of the pool, answering asks was a fifth of the servers' time, their handlers 4% and the tracker 7%. Most of the rest
 was waiting and waking. On the processors, FUSE and the faults of new pages were more than fetching. The gains of couriers and of the tracker's ration have not been measured.

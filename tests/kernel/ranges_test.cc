@@ -156,6 +156,23 @@ TEST_P(Ranges, FewTilesNeedASecondRoundTripAtUsualLoss) {
   EXPECT_LT(total("kernel_asks_repaired_total"), kTiles / 8);
 }
 
+TEST_P(Ranges, ALostPacketOfAsksLeavesPacketsLarge) {
+  network().mtu = 9000;
+  add_reader(add_server(), [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    read_until(client, loop.now() + 20ms, 1, kTile);
+    network().loss = 1;
+    Threads readers(loop);
+    for (int count = 0; count < 4; ++count) readers.spawn([&] { EXPECT_EQ(read(client, kTile), Code()); });
+    loop.sleep_for(10us);
+    network().loss = 0;
+    readers.join();
+  });
+  rig_.run();
+  EXPECT_EQ(total("kernel_asks_repaired_total"), 4);
+  EXPECT_EQ(total("kernel_path_shrinks_total"), 0);
+}
+
 TEST_P(Ranges, ASlowDiskIsAskedOnlyOnceAndHoldsUpNoRepair) {
   disk_time_ = 400ms;
   add_reader(add_server(), [&](Client& client) {

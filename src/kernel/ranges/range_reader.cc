@@ -357,8 +357,9 @@ void RangeReader::learn_from(uint32_t serial, const Flight& flight) {
   }
   if (flight.arrived > 0) {
     path_.on_delivered(flight.datagram);
-  } else if (path_.on_lost(flight.datagram, now)) {
-    ++channel_.endpoint().counters().path_shrinks;
+  } else if (std::exchange(struck_by_, channel_.packets_heard_) != channel_.packets_heard_) {
+    // One lost packet of asks loses many flights, which must not pass for a path that has narrowed.
+    if (path_.on_lost(flight.datagram, now)) ++channel_.endpoint().counters().path_shrinks;
   }
   const double factor =
       loss_.judge(channel_.packets_heard_, channel_.arrived_.newest(), load_ <= kLittleLoad);

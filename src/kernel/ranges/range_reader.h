@@ -113,6 +113,7 @@ class RangeReader {
   Instant idle_at_;
   Instant last_cell_;
   Instant reordering_until_;
+  uint64_t struck_by_ = 0;  // The last packet that has shown the loss of a whole flight.
   // A round trip that no cell has claimed, and its packet, as `packets_heard_` counts.
   std::pair<uint64_t, Duration> last_echo_;
 
