@@ -6,6 +6,7 @@ nodes share one memory in place of having links.
 
 **The answer, at `1597a489`.** Wick does not carry the peak. Frames get 1.4 GB/s in all, however many there are, and less when calls compete. The machines mostly wait: for
 each server's first loop, which answers two tiles in three although peers send nearly all the bytes, and for one tile at a time on each thread. No answer was wrong.
+[A later run](where-the-time-goes-with-ranges.md) has the path for ranges.
 
 ## How it was measured
 
