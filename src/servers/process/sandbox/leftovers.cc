@@ -67,8 +67,12 @@ void Leftovers::sort_into_groups(const Census& before) {
     group.members.insert(pid);
     group.is_idle &= !working_.contains(pid);
     if (&group == &others_) {
-      // One that has closed its files, as it does to exit, gets the others' time afresh.
-      if (was_awaited.members.contains(pid)) others_had_ = {};
+      // One that has closed its files, as it does to exit, gets the others' time afresh. It may have done so
+      // after this look found it resting.
+      if (was_awaited.members.contains(pid)) {
+        others_had_ = {};
+        others_.is_idle = false;
+      }
       continue;
     }
     // A program that only wakes now and then, to poll, hardly ever uses a whole tick.
