@@ -85,6 +85,7 @@ class FileSystem(contextlib.ExitStack):
         self.folder = scratch / self.name
         self.folder.mkdir()
         self.mounts = 0
+        self.pids: list[int] = []
         self.scatters_reads = False  # Then it is tuned not to read ahead.
 
     def start(self) -> None:
@@ -98,6 +99,7 @@ class FileSystem(contextlib.ExitStack):
             process = subprocess.Popen(words, cwd=self.folder, stdout=log, stderr=log)
         self.callback(process.wait)
         self.callback(process.kill)
+        self.pids.append(process.pid)
         return process
 
     @contextlib.contextmanager

@@ -4,7 +4,7 @@ option(WICK_RIVALS "Add gRPC and Cap'n Proto to the call benchmarks" OFF)
 file(GLOB sources CONFIGURE_DEPENDS bench/calls/*.cc)
 add_executable(bench_calls ${sources})
 target_include_directories(bench_calls PRIVATE bench)
-target_link_libraries(bench_calls wick_kernel)
+target_link_libraries(bench_calls wick_shards)
 
 if(WICK_RIVALS)
   pkg_check_modules(rivals REQUIRED IMPORTED_TARGET grpc++ protobuf capnp-rpc)

@@ -14,7 +14,7 @@ ROWS = [
     ["kernel"],
     ["protocol", "shards"],
     ["replica", "client"],
-    ["servers/common", "preload", "mount/names"],
+    ["servers/common", "preload", "mount/names", "backup"],
     ["servers/storage", "mount/files"],
     ["servers/locate", "servers/directory", "servers/catalogue", "servers/process", "servers/run", "mount"],
     ["node"],

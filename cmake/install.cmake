@@ -37,7 +37,8 @@ install(DIRECTORY ${CMAKE_BINARY_DIR}/python/wick DESTINATION lib/python3/dist-p
         PATTERN *.so EXCLUDE)
 install(TARGETS wick_python DESTINATION lib/python3/dist-packages/wick)
 
-install(FILES packaging/wick.service packaging/wick-join.service DESTINATION lib/systemd/system)
+install(FILES packaging/wick.service packaging/wick-join.service packaging/wick-desk@.service
+        DESTINATION lib/systemd/system)
 install(FILES packaging/wick-mount@.service DESTINATION lib/systemd/user)
 install(PROGRAMS packaging/wick-sleep DESTINATION lib/systemd/system-sleep)
 install(FILES packaging/60-wick.conf DESTINATION lib/sysctl.d)

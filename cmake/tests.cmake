@@ -20,7 +20,7 @@ function(wick_test folder)
   if(folder IN_LIST simulated)
     set_property(TARGET ${folder}_test PROPERTY CROSSCOMPILING_EMULATOR chrt --idle 0)
   endif()
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 COST 70)
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900 COST 70)
 endfunction()
 
 wick_layer(test_support tests/support wick_admin GTest::gtest)

@@ -14,6 +14,9 @@ endif()
 add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer
                     -ffunction-sections -fdata-sections
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-array-bounds>")
+# The cold part of a function can be empty, and mold 1.10 then lets its unwinding table hide the next function's.
+# Cancelling a thread there would abort the process. See journal/bugs/an-empty-cold-part.md.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-reorder-blocks-and-partition>)
 add_link_options(-fuse-ld=mold -Wl,--gc-sections)
 
 if(WICK_SANITIZE)

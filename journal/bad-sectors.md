@@ -29,3 +29,7 @@ and the random test passed, and then failed on a later run. Opening one store ab
 two errors that had lost their cause: "Direct I/O is not supported" after one failed `open`, and "file is too short (0 bytes)"
 after one failed `stat`. Now any error is put down to a read that failed in the same call. Then 3,750 opens gave no false
 damage, and a test fails each `open`, `stat` and `pread` of a start in turn.
+
+**Scattered failures passed for a bad sector.** That random test, which fails 5% of reads and 2% of other calls, later set a sound store aside once. Nothing was lost, since the other servers had consented.
+In 3,063 opens on such a disk, none gave false damage, but 95% failed, and 85% of the short tests of the disk passed. So eleven failed opens in a row, each beside a passed test, were likely enough.
+Those failures were in many files, and the commonest single one was 7% of all. A bad sector stays where it is, so now only the same failure counts. A disk that has both a bad sector and scattered failures is waited for longer.

@@ -31,3 +31,30 @@ When packets grew, that test failed in 4 seeds of 8. Before, it had failed in 1 
 
 Four entries are over half of that test's tiny log, so brief lags then kept the brake on for good, in 3 seeds of 16. It is now released whenever
 every member has drawn level, and none of 48 fails.
+
+## Back from a reboot
+
+A server that missed 10,000 of 300,000 jobs copied all of them, 2 GB in 92 s, since 32 MiB of log is under two minutes of the peak. A week's jobs would be 70 GB, and each name group is copied in the same way.
+
+| Option | |
+| --- | --- |
+| Keep more log in memory | Five minutes of five times the peak is gigabytes, on every server |
+| Keep the write-ahead log's old files | All groups share them, and they also hold entries that were later replaced |
+| Compare digests of ranges of keys | It reads the whole state on both sides, though it sends little |
+| Always keep the last hour in the store | It doubles what every member writes, for a rare event |
+| **Put entries in the store only when memory drops one that somebody lacks** (chosen, and the only one built) | It costs nothing while all are up. Followers do it too, since the one that is away has often just been the leader |
+
+The returning member uses the spool that snapshots already had, so Raft is unchanged. In the simulator, a server that had missed 1.6 MB of a group of 14 to 17 MB was sent 2.3 to 2.4 MB in all, heartbeats included.
+
+An archive that overflows is given up until everybody has caught up. A ring would have kept 2 GiB a group, and gone on writing, for as long as a server stayed dead. The price is that a second server,
+which reboots while the first is still dead, gets a snapshot. So does one whose saved commit index is over 64 entries behind its log.
+
+`bench/studio/absence.py --finished 60000`, once each. Both sides are counts of bytes, and the later also has [shared environments](run-group.md#environments).
+
+| MB that the server received | Before | After |
+| --- | --- | --- |
+| It missed 10,000 jobs, whose log now fits in memory | 296 | 10 |
+| It missed 60,000, which come from the archive | 510 | 51 |
+| It was blank, with 70,000 to copy | 298 | 31 |
+
+A job's entries are twice the size of what it leaves in the store. So a replay saves nothing for a server that has missed half of all there is.

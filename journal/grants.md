@@ -34,7 +34,4 @@ With the login's grant in every capability, a processor would cache a shared tre
 jobs of whoever loses one, would end unrelated renders. So only the login's own grant is dropped, at submission, since a renewal kills those jobs anyway.
 That costs the run group's leader one call for each login, once.
 
-## For shows
-
-A member's grant can be an anchor with the show's directory and the member's account, ended by a counter for that pair, as a login's is by its account's. But then each member's jobs have their own number
-behind the link, and the pool's caches split again. A processor would have to be shown the show's common grant, and a member's removal would have to end their running attempts.
+[Shows](shows.md) build on this.

@@ -1,5 +1,7 @@
 # Live profiles
 
+The leader's part in this has since gone to [mates](mates.md).
+
 ## The problem
 
 [A shot's first frames](first-wave.md) are its slowest. Only jobs that have ended add to a profile, so each of them waits for every tile, although four in five of its tiles are the others' too.

@@ -77,3 +77,16 @@ quick repair after a burst caught it.
 
 With fewer copies there were also fewer signs of life, and in the simulator an overloaded server's clients suspected it more
 often: 37 handshakes, against a limit of 25. A server whose last answer was slow is now allowed a longer silence, which gave 1.
+
+## Jitter
+
+[At full size](where-the-time-goes-with-ranges.md), 28% of requests were still copies, and even a light load had one inquiry for four asks. We had put that down to queues. But the common delay was used
+in place of the round trip, and not on top of it, so it did nothing unless jitter was most of a round trip. Inquiries and chunks' timers did not use it at all. And a timer that fired early counted as the loss of a large packet.
+
+`tests/kernel/jitter_test.cc` sends 3,000 requests to 30 servers in turn, with round trips of 1.6 to 5.6 ms and no loss:
+
+| | Before | After |
+| --- | --- | --- |
+| Requests that arrived twice | 779 | 61 |
+| Inquiries | 1,639 | 31 |
+| Falls to small packets, under calls of 8 KB | 367 | 0 |

@@ -34,3 +34,13 @@ gap, and any failed commit throws the memory away. There is no undo code.
 **The probe.** A processor that has just died looks alive for up to 3 s. An attempt sent to it has an unknown outcome,
 and by default is never retried, so every crash would cost jobs that never started. `Prepare` goes out beside the
 commit, and `Start` only after its answer, which adds no round trip. Without an answer the attempt is withdrawn.
+
+## Environments
+
+An artist's environment is about 3.5 KB, and was most of what a finished job stored: 70 GB for a week of the peak, on every member. The store's LZ4 finds no repeats, since a block has 4 KB.
+
+| Option | |
+| --- | --- |
+| Store each distinct environment once, by its hash | `PWD`, `_` and the like differ between one shell's launches |
+| Zstandard with a dictionary, for the whole store | It would slow cold lookups of names, and neither the log nor a snapshot would shrink |
+| **Store how it differs from a recent one of the same user's** (chosen, and the only one built) | A finished job fell from 4,260 bytes to 440. A base has a key for each user in place of a count, so sweeping can be repeated |

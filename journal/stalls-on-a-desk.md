@@ -21,3 +21,7 @@ Calls that took over 150 ms, of 1,600, at 2% loss and 1 ms. These are one run ea
 
 In earlier runs the first change alone ended the stalls of one workstation, and the second about halved those of two. We take the rest to be folders that turn busy,
 since each follows several changes by both machines, but did not trace that at the servers. Two threads that rename and stamp one file at once were also seen to stall.
+
+**The rest went in 0.4.0,** when [Linux stopped keeping a workstation's names](names-in-linux.md), so no change waits for one to be dropped. The README went on listing them until 0.5.0 was measured,
+at a load average of over 130. With `--desks 2` and seeds 1 to 3, none of 4,800 calls took over 150 ms. With one workstation, one of 4,800 did, at 181 ms. Two threads that renamed and stamped one file
+made 9,806 calls, of which the slowest took 46 ms.

@@ -52,7 +52,7 @@ A C program read one file of 200 MiB that its processor had cached. Each cell ha
 
 The last row lost, since each hit takes several microseconds. So a run of short reads now goes to Linux, as before.
 
-Mappings and stdio gain nothing. If the library has asked for the same file, their bytes are copied once more, out of the store.
+Mappings and stdio gained nothing, though stdio [now does](cost-of-a-tile.md#stdio). If the library has asked for the same file, their bytes are copied once more, out of the store.
 
 ## What the tests found
 

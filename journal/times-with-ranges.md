@@ -20,8 +20,18 @@ There was no warm-up, every output was checked, and the host stole up to 7%.
 | Four short jobs' mean overhead, ms | 26.1, 28.6, 28.5 | 28.4, 27.1, 27.3 |
 
 **Frames gain about two fifths at p50, and a fifth at p99.** That is far from the aim of half the best peer's cost. The processors' cost in a pool has hardly moved, and is now four fifths of the whole. It is more than twice what smaller runs on a busy machine gave.
-A fresh virtual machine's first use of each page may be part of that, which we did not check.
+A fresh virtual machine's first use of each page is [under a tenth of it](cost-of-a-tile.md), in a first run.
 
 **These short jobs gain nothing.** Their programs are the processor's own, so they look up few names. Kept names show [in counts](kept-names.md) for software in the name space, and have not been timed.
 
-**No peer was timed.** A first attempt had `--against moosefs`, and 60 s for the pool. All its runs were stopped in MooseFS's turn or sooner, and the script prints only at its end.
+## Against MooseFS
+
+A first attempt allowed 60 s for a run, which takes 70. A second gave these ratios of Wick to MooseFS, for the first command with `--against moosefs`, three times in turns. CephFS was not run.
+
+| | `1597a489` | `852477c7` |
+| --- | --- | --- |
+| Overhead at p50 | 1.86, 2.65, 2.38 | 1.57, 2.03, 2.00 |
+| At p99 | 1.79, 1.37, 1.33 | 1.25, 1.37, 1.36 |
+| Core-seconds a GB | 1.16, 1.01, 1.00 | 0.96, 0.97, 0.99 |
+
+Both systems took about 28 core-seconds a GB there, against 9 to 14 on other machines.

@@ -12,7 +12,7 @@ namespace {
 
 void relay(int from, int to, Duration delay) {
   std::deque<std::pair<Instant, std::string>> held;
-  for (std::array<char, 2048> buffer;;) {
+  for (std::array<char, 9000> buffer;;) {
     const ssize_t size = read(from, buffer.data(), buffer.size());
     const Instant now = clock_now();
     if (size > 0) held.emplace_back(now + delay, std::string(buffer.data(), size));

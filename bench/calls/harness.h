@@ -30,7 +30,9 @@ struct Options {
   bool reopen = false;  // Every call opens a new channel.
   uint64_t bulk_bytes = 0;
   size_t piece_bytes = 4 << 20;
-  bool pull = false;  // For Wick alone: the pieces come in replies.
+  bool pull = false;    // For Wick alone: the pieces come in replies.
+  bool ranges = false;  // Or by the path for ranges.
+  size_t shards = 0;
 
   bool spins() const { return waiting == "spin"; }
   Address server_for(size_t connection) const { return servers[connection % servers.size()]; }

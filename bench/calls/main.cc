@@ -51,6 +51,8 @@ int run(int count, char** arguments) {
   app.add_option("--bulk-bytes", options.bulk_bytes);
   app.add_option("--piece-bytes", options.piece_bytes);
   app.add_option("--pull", options.pull);
+  app.add_option("--ranges", options.ranges);
+  app.add_option("--shards", options.shards);
   app.add_option("--devices", devices)->delimiter(',');
   app.add_option("--delay-us", delay_us);
   CLI11_PARSE(app, count, arguments);

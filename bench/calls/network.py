@@ -21,6 +21,7 @@ class Link:
     loss_percent: float = 0
     round_trip_us: int = 0
     mbit: int = 0  # Limits what the clients send.
+    server_mbit: int = 0
     # Without this, one drop would take a whole batch of packets, and batches would never be split.
     single_packets: bool = False
     congestion: str = "cubic"
@@ -80,10 +81,9 @@ class Network:
             side.run(f"ip route add {other.ip} dev {DEVICE} rto_min 5ms congctl {link.congestion}")
             if link.single_packets and not link.round_trip_us:
                 side.run(f"ethtool -K {DEVICE} tso off gso off tx-udp-segmentation off gro off")
-        if link.mbit:
-            self.clients.run(
-                f"tc qdisc add dev {DEVICE} root tbf rate {link.mbit}mbit burst 32k latency 20ms"
-            )
+        for side, mbit in ((self.clients, link.mbit), (self.servers, link.server_mbit)):
+            if mbit:
+                side.run(f"tc qdisc add dev {DEVICE} root tbf rate {mbit}mbit burst 32k latency 20ms")
 
     def _join_by_delay_line(self, stack: ExitStack, relay: list[str]) -> None:
         devices = []

@@ -122,6 +122,23 @@ def shared_link() -> Suite:
     }
 
 
+def full_link() -> Suite:
+    options: dict[str, object] = {"pull": 1, "bulk-bytes": 10**11, "piece-bytes": 32 << 10, "depth": 4,
+                                  "connections": 175, "rate": 250, "seconds": 8, "shards": 3,
+                                  "waiting": "sleep"}
+    links = {
+        "no loss": Link(server_mbit=1600, mtu=9000),
+        "2% loss, 2.8 ms": Link(2, 2800, server_mbit=1600, mtu=9000),
+    }
+    return {
+        f"wick, 700 readers, 200 MB/s, {way}, {name}": Trial(
+            "wick", link, clients=4, four_cores=True, server_waiting="sleep",
+            options=options | {"ranges": ranges})
+        for name, link in links.items()
+        for way, ranges in (("ranges", 1), ("replies", 0))
+    }
+
+
 SUITES: dict[str, Callable[[], Suite]] = {
     "one-call": one_call,
     "open-loop": open_loop,
@@ -132,6 +149,7 @@ SUITES: dict[str, Callable[[], Suite]] = {
     "bulk": bulk,
     "replies": replies,
     "shared-link": shared_link,
+    "full-link": full_link,
 }
 
 

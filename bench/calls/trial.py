@@ -85,7 +85,7 @@ def measure(trial: Trial, program: Path, cores: list[int]) -> dict[str, float]:
 
     addresses = [f"{SERVER_IP}:{7000 + number}" for number in range(trial.servers)]
     options = [f"--{name}={value}" for name, value in trial.options.items()]
-    shared = [option for option in options if option.startswith(("--piece-bytes", "--work-us"))]
+    shared = [option for option in options if option.startswith(("--piece-bytes", "--work-us", "--shards"))]
     with ExitStack() as stack:
         network = Network(stack, trial.link, program, pin(-2, -1))
         servers, clients = [], []

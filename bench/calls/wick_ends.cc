@@ -2,7 +2,10 @@
 // is a kernel with its own socket and channel, as a separate node would be.
 
 #include "calls/harness.h"
+#include "kernel/ranges/ranges.h"
 #include "platform/encoding.h"
+#include "platform/linux/loop_set.h"
+#include "shards/server_kernel.h"
 #include "wick/kernel.h"
 #include "wick/linux_loop.h"
 #include "wick/threads.h"
@@ -30,11 +33,35 @@ void keep_core_busy(Duration time) {
   }
 }
 
+// A subject's first byte says where in this a piece begins.
+std::string_view pattern() {
+  static const std::string bytes = [] {
+    std::string made(kernel::kMostRangeBytes + 256, '\0');
+    std::ranges::generate(made, std::minstd_rand());
+    return made;
+  }();
+  return bytes;
+}
+
+struct PatternSource final : kernel::RangeSource {
+  std::optional<kernel::RangeBytes> read_at_once(Loop& /*loop*/, const kernel::RangeQuery& query) override {
+    const size_t begin = static_cast<uint8_t>(query.subject[0]) + query.span.begin;
+    return kernel::RangeBytes{Bytes(), Bytes(std::string(pattern().substr(begin, query.span.size())))};
+  }
+  Operation operation() const override { return kPull; }
+};
+
 void serve(const Options& options) {
   const auto loop = make_loop(options);
   loop->run([&] {
-    const auto kernel = Kernel::open(*loop, options.servers.front()).value();
+    const auto loops = linux_loop_sets(*loop, [](LinuxLoop&) { return Result<void>(); });
+    const auto kernel =
+        (options.shards == 0 ? Kernel::open(*loop, options.servers.front())
+                             : shards::open_server_kernel(*loop, options.servers.front(),
+                                                          {.for_calls = options.shards}, loops))
+            .value();
     const auto listener = kernel->listen(service_key());
+    kernel::Ranges::of(*kernel)->serve_ranges(service_key().port, std::make_shared<PatternSource>());
     std::shared_ptr<const Pieces> pieces;
     announce_ready();
     for (size_t pulls = 0;;) {
@@ -105,7 +132,19 @@ class Caller {
     WICK_CHECK(trans(connection, kDigest, {"", piece}, loop_.now()) == big_endian(expected));
   }
 
+  bool read_range(size_t connection) {
+    const auto shift = static_cast<uint8_t>(loop_.random_below(256));
+    const auto bytes = kernel::Ranges::of(*kernels_[connection])
+                           ->read_range({.port = capability_.port,
+                                         .subject = {static_cast<char>(shift)},
+                                         .bulk_size = static_cast<uint32_t>(options_.piece_bytes)});
+    WICK_CHECK(!bytes || bytes->bulk.view() == pattern().substr(shift, options_.piece_bytes));
+    return bytes.has_value();
+  }
+
+  // As for a real reader, a range that fails is left to a call.
   void pull(size_t connection) {
+    if (options_.ranges && read_range(connection)) return;
     const Message reply =
         kernels_[connection]->trans(capability_, kPull, {}, {loop_.now() + kTimeout}).value();
     WICK_CHECK(reply.bulk.size() == options_.piece_bytes &&

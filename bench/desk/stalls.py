@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""Makes short random runs of everyday calls on mounts, and prints those that stall. Run it as root.
-
-A call that takes about 300 ms has waited for a name's timeout in Linux.
-"""
+"""Makes short random runs of everyday calls on mounts, and prints those that stall. Run it as root."""
 
 import argparse
 import contextlib

@@ -23,6 +23,11 @@ ON_POOL = [str(WICK.resolve()), "run", "--"]
 RIVALS = {system.name: system for system in (MooseFs, CephFs)}
 
 
+def core_seconds_of(pid: int) -> float:
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
 class Meter:
     """What the network has carried, and what the nodes have counted and spent. A dead node's figures stay."""
 
@@ -34,8 +39,7 @@ class Meter:
     def read(self) -> "Counter[str]":
         for pid, role in self.roles.items():
             with contextlib.suppress(OSError):
-                ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-                self.sources[pid] = {role: sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")}
+                self.sources[pid] = {role: core_seconds_of(pid)}
         link, = json.loads(run("ip", "-json", "-stats", "link", "show", "lo"))
         self.sources["wire"] = link["stats64"]["tx"]
         said = subprocess.run([WICK, "status", "--json", "--counters"], capture_output=True).stdout
@@ -71,11 +75,14 @@ def wick_pool(local: Path, options: argparse.Namespace) -> Iterator[tuple[Place,
             settle(meter)
         spoil_network(options)
         stack.callback(set_loss, 0)
+        if options.server_mb:
+            limit_servers(options.server_mb)
+            stack.callback(run, "tc", "qdisc", "delete", "dev", "lo", "root")
         yield Place(point / "shot", [point / "shot"], ON_POOL), meter
 
 
 @contextlib.contextmanager
-def rival_pool(name: str, local: Path, options: argparse.Namespace) -> Iterator[Place]:
+def rival_pool(name: str, local: Path, options: argparse.Namespace) -> Iterator[tuple[Place, list[int]]]:
     """Each processor is a mount whose cache has no limit. There is no scheduler, cipher or third copy."""
     with RIVALS[name](local.parent) as system:
         system.scatters_reads = True
@@ -86,7 +93,20 @@ def rival_pool(name: str, local: Path, options: argparse.Namespace) -> Iterator[
         if not options.offload:
             run("ip", "link", "set", "lo", "gso_max_segs", 1)
         system.callback(set_loss, 0)
-        yield Place(desk, pool)
+        yield Place(desk, pool), [pid for pid in system.pids if Path(f"/proc/{pid}").exists()]
+
+
+def limit_servers(megabytes: int) -> None:
+    """Gives each server a link of that many MB/s, behind a queue of 500 packets."""
+    nodes = json.loads(run(WICK, "status", "--json"))["nodes"]
+    run(*"tc qdisc add dev lo root handle 1: htb direct_qlen 100000".split())
+    for number, node in enumerate((node for node in nodes if node["role"] == "server"), 1):
+        for command in (f"class add dev lo parent 1: classid 1:{number} htb rate {megabytes}mbps burst 64k "
+                        "quantum 9000",
+                        f"qdisc add dev lo parent 1:{number} pfifo limit 500",
+                        f"filter add dev lo parent 1: protocol ip u32 match ip src "
+                        f"{node['address'].partition(':')[0]} flowid 1:{number}"):
+            run("tc", *command.split())
 
 
 def settle(meter: Meter) -> None:

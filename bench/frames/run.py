@@ -6,18 +6,21 @@ Every output must equal the local one. It needs Debian's python3-openimageio, un
 """
 
 import argparse
+import contextlib
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from frame import READERS
-from pools import RIVALS, rival_pool, wick_pool
+from pools import RIVALS, core_seconds_of, rival_pool, wick_pool
 from report import Run, Usage, report_nodes, report_summary, report_times
-from shot import TILES, Place, make_shot, steadily
+from shot import TILES, Place, make_shot, steadily, useful_bytes
 from texture import FORMATS
 
 from rivals import WICK, enter_private_network, run, touch_memory
@@ -33,11 +36,25 @@ SHAPES: dict[str, dict[str, Any]] = {
 }
 
 
-def render(place: Place, control: Place, options: argparse.Namespace) -> Run:
+@contextlib.contextmanager
+def profiled(name: str, folder: Path | None) -> Iterator[None]:
+    if folder is None:
+        yield
+        return
+    cores = ",".join(map(str, os.sched_getaffinity(0)))
+    words = ["perf", "record", "-q", "-g", "-F499", "-C", cores, "-o", str(folder / f"{name}.perf"), "cat"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as perf:
+        assert perf.stdin and perf.stdout
+        os.write(perf.stdin.fileno(), b"\n")
+        perf.stdout.readline()  # It starts its command once it is recording.
+        yield
+
+
+def render(name: str, place: Place, control: Place, options: argparse.Namespace) -> Run:
     touch_memory(3 * options.at_once * options.tile_mb)
-    before = Usage.so_far()
-    with (steadily(place.compile, options.compiles) as there,
+    with (profiled(name, options.profile), steadily(place.compile, options.compiles) as there,
           steadily(control.compile, options.compiles) as here):
+        before = Usage.so_far()
         frames = place.render(options)
         usage = Usage.so_far() - before
     return Run(frames, {"A compile on the pool": [each.result() for each in there],
@@ -63,27 +80,33 @@ def measure(scratch: Path, options: argparse.Namespace) -> None:
     compiled = disk.compile(0).checksum
     for number in range(min(options.frames, len(options.readers))):
         control.frame(number)  # This brings each reader's programs into memory.
-    local, runs = render(disk, control, options), {}
+    local, runs = render("local", disk, control, options), {}
     with wick_pool(folder, options) as (pool, meter):
         pool.compile(0)
         killer = threading.Timer(options.kill_after, lambda: (meter.read(), run(WICK, "fault", "kill", "s1")))
         before = meter.read()
         if options.kill_after:
             killer.start()
-        runs["wick"] = render(pool, control, options)
+        runs["wick"] = render("wick", pool, control, options)
         killer.cancel()
         spent = meter.read() - before
     if options.kill_after > runs["wick"].usage.seconds:
         sys.exit("the frames ended before the server was to be killed")
+    own_seconds = {}
     for name in options.against:
-        with rival_pool(name, folder, options) as pool:
-            runs[name] = render(pool, control, options)
+        with rival_pool(name, folder, options) as (pool, pids):
+            began = sum(map(core_seconds_of, pids))
+            runs[name] = render(name, pool, control, options)
+            own_seconds[name] = sum(map(core_seconds_of, pids)) - began
     for name, each in runs.items():
         check(name, each, local, compiled)
         print(f"\n{name}")
         report_times(shot, local.frames, each.frames, options.at_once, each.compiles)
         if name == "wick":
             report_nodes(spent, options)
+        else:
+            cost = own_seconds[name] / useful_bytes(options) * 1e9
+            print(f"{cost:.1f} core-seconds in its servers and mounts for each useful GB")
     report_summary(local, runs, options)
 
 
@@ -111,12 +134,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--compiles", type=float, default=5, help="each second")
     parser.add_argument("--loss", type=int, default=2, help="percent of packets")
     parser.add_argument("--round-trip-us", type=int, default=1000)
+    parser.add_argument("--server-mb", type=int, default=0, help="limits the MB/s that each server sends")
     parser.add_argument("--offload", action="store_true", help="UDP offload and MTU 9,000, not 1,500")
     parser.add_argument("--clean", action="store_true", help="offload, and no loss or delay")
     parser.add_argument("--no-settling", action="store_true", help="starts as soon as the shot is saved")
     parser.add_argument("--seal", action="store_true", help="puts the textures in a sealed tree")
     parser.add_argument("--kill-after", type=float, default=0, metavar="SECONDS", help="kills a server")
     parser.add_argument("--counters", action="store_true", help="prints how far each of them rose")
+    parser.add_argument("--profile", type=Path, metavar="FOLDER", help="records each system there with perf")
     given = parser.parse_args()
     parser.set_defaults(**SHAPES[given.shape])
     if given.clean:

@@ -4,6 +4,7 @@
     run.py etcd        lookups and changes on 3 servers, alternating with etcd, clean and under loss
     run.py servers     3 servers against 12
     run.py failover    the longest wait when a leader is killed, paused or cut off
+    run.py moves       1,000 callers move folders, within their shots and between groups
     run.py large       a cluster loaded with --names names, against an empty one; then a server is wiped
 
 The first needs the Debian packages etcd-server, etcd-client, golang-go and golang-etcd-server-dev.
@@ -133,6 +134,15 @@ def more_servers(scratch: Path, options: argparse.Namespace, table: Table) -> No
                 table.add(f"{work}, 12 servers", many.bench(work, 4096, "--threads", 12))
 
 
+def moves(scratch: Path, options: argparse.Namespace, table: Table) -> None:
+    with wick_cluster(scratch, options.servers) as wick:
+        for loss in options.loss:
+            wick("fault", "net", "--loss", loss, "--delay", "500us")
+            for work in ("publishes", "moves") * options.repeats:
+                for clients in (1, 1000):
+                    table.add(f"{work}, {clients} at once, {loss}% loss", wick.bench(work, clients))
+
+
 def failover(scratch: Path, options: argparse.Namespace, table: Table) -> None:
     with wick_cluster(scratch, 3) as wick:
         wick.bench("lookups", 1, "--duration", "0.1s")
@@ -196,14 +206,15 @@ def large(scratch: Path, options: argparse.Namespace, table: Table) -> None:
 
 
 def main() -> None:
-    benchmarks = {"etcd": against_etcd, "servers": more_servers, "failover": failover, "large": large}
+    benchmarks = {"etcd": against_etcd, "servers": more_servers, "failover": failover, "moves": moves,
+                  "large": large}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("benchmark", choices=benchmarks)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--loss", type=int, nargs="+", default=[0, 2], help="percent, for etcd and failover")
+    parser.add_argument("--loss", type=int, nargs="+", default=[0, 2], help="percent, where it is varied")
     parser.add_argument("--names", type=int, default=40_000_000)
     parser.add_argument("--files", type=int, default=4_000_000, help="of those; the rest are symlinks")
-    parser.add_argument("--servers", type=int, default=12, help="for `large`")
+    parser.add_argument("--servers", type=int, default=12, help="for `large` and `moves`")
     options = parser.parse_args()
     enter_private_network()
     table = Table()

@@ -1,6 +1,7 @@
 // Outages at the studio's peak, in the simulator: `bench_outages restart|failover|growth|boot [NODES
-// [SLOWNESS [SEED]]]`. It prints what each quarter of a second costs. The servers' work takes SLOWNESS times
-// as long as on a fast core, so 250 nodes at 4 stand for 1,000. The clients' work takes no time.
+// [SLOWNESS [SEED [GROUPS]]]]`. It prints what each quarter of a second costs. The servers' work takes
+// SLOWNESS times as long as on a fast core, so 250 nodes at 4 stand for 1,000. The clients' work takes no
+// time.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -50,8 +51,12 @@ class Studio {
     cluster_.commands()["true"] = [](process::FakeProcess&) { return 0; };
   }
 
-  void run(void (Studio::*scenario)()) {
+  void run(void (Studio::*scenario)(), uint32_t groups) {
     cluster_.run([&] {
+      if (groups > kFoundedNameGroups) {
+        must(must(Admin::of(cluster_.client())).grow_to(groups));
+        cluster_.loop().sleep_for(30s);
+      }
       while (files_.size() < kFiles) files_.push_back(must(Files(cluster_.client()).create(Bytes("x"))));
       cluster_.world().network() = {.loss = 0.02, .delay = 500us};
       Threads nodes(cluster_.loop());
@@ -191,7 +196,8 @@ int main(int argc, char** argv) {
                                                                  {"boot", &Studio::boot}};
   const auto scenario = scenarios.find(argc > 1 ? argv[1] : "");
   if (scenario == scenarios.end()) {
-    fmt::print(stderr, "usage: bench_outages restart|failover|growth|boot [NODES [SLOWNESS [SEED]]]\n");
+    fmt::print(stderr,
+               "usage: bench_outages restart|failover|growth|boot [NODES [SLOWNESS [SEED [GROUPS]]]]\n");
     return 2;
   }
   spdlog::set_level(spdlog::level::warn);
@@ -199,5 +205,5 @@ int main(int argc, char** argv) {
     return argc > index ? std::strtoul(argv[index], nullptr, 10) : usual;
   };
   Studio(std::max<size_t>(number(2, 250), 10), static_cast<int>(number(3, 4)), number(4, 1))
-      .run(scenario->second);
+      .run(scenario->second, number(5, wick::kFoundedNameGroups));
 }

@@ -297,6 +297,10 @@ def with_names(trial: Trial) -> None:
     studio(trial)
 
 
+def real_shape(trial: Trial, times: int = 1) -> None:
+    studio(trial, "--real-shape", f"--control={100 // times}", jobs=times, calls=times)
+
+
 SCENARIOS: dict[str, Callable[[Trial], object]] = {
     "peak": studio,
     "untuned": untuned,
@@ -305,6 +309,8 @@ SCENARIOS: dict[str, Callable[[Trial], object]] = {
     "five-times-jobs": lambda trial: studio(trial, "--control=20", jobs=5),
     "five-times-calls": lambda trial: studio(trial, calls=5),
     "five-times-both": lambda trial: studio(trial, "--control=20", jobs=5, calls=5),
+    "real-shape": real_shape,
+    "five-times-real-shape": lambda trial: real_shape(trial, 5),
     "overload": overload,
     "leader-killed": silencing({"run": killed, "names-0": killed}),
     "leader-paused": silencing({"run": paused, "names-0": paused}),

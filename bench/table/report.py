@@ -79,6 +79,25 @@ def outcomes(run: Run) -> bool:
     return not frames["wrong"] and not any(", corrupt: " in trouble for trouble in troubles)
 
 
+def outage(run: Run) -> None:
+    """Each machine's longest call tells of the fault, but the worst machine's may only tell of its host."""
+    starts = [each["restarted"] - run.start for each in run.machines.values() if "restarted" in each]
+    if starts:
+        print(f"{len(starts)} servers were started again from {min(starts):.2f} to {max(starts):.2f} s.")
+    if not (at := run.options["kill_after"] or run.options.get("restart_after")):
+        return
+    second = round(at * 10)
+    tenths = [each["longest_call_by_tenth"] for each in run.shorts]
+    table(["Of each machine's calls", *(f"p{percent}" for percent in PERCENTS)], [
+        ["The longest that began 1 to 2 s before the fault, ms",
+         *spread(max(each[second - 20:second - 10]) for each in tenths)],
+        ["The longest that began within 1 s of it, ms",
+         *spread(max(each[second - 10:second + 10]) for each in tenths)],
+        ["From the fault to the first second with none over 350 ms, s",
+         *spread(next((tenth - second for tenth in range(second, len(each) - 10)
+                       if max(each[tenth:tenth + 10]) <= 350), math.inf) / 10 for each in tenths)]])
+
+
 def limits(run: Run) -> None:
     """A processor stands for a machine of its own, so each must fetch whatever it lacks over a link."""
     size, links = run.options["megabytes"] * 1e6, run.probed("processor", "bytes in")
@@ -256,6 +275,7 @@ def main() -> None:
     for run in runs:
         print(f"\n## {run.name}\n")
         all_right &= outcomes(run)
+        outage(run)
         if run.frames:
             limits(run)
             phases(run)

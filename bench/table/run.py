@@ -86,12 +86,14 @@ def agree_on_start(options: argparse.Namespace) -> int:
 
 
 def short_jobs_and_calls(options: argparse.Namespace, start: int) -> Any:
-    scale = options.times * options.processors / PROCESSORS
-    jobs = scale * JOBS * (1 - FRAMES_SHARE) / options.desks if options.role == "workstation" else 0
-    calls = scale * CALLS * len(options.nodes) / (options.processors + options.workstations)
+    scale = options.processors / PROCESSORS
+    times = options.times if options.jobs_times is None else options.jobs_times
+    jobs = scale * times * JOBS * (1 - FRAMES_SHARE) / options.desks if options.role == "workstation" else 0
+    calls = scale * options.times * CALLS * len(options.nodes) / (options.processors + options.workstations)
     seed = start * options.count + options.index
     done = subprocess.run(
-        [WICK, "bench", "studio", "--json", "--keep", "--progress", "--held=0", "--control=0", "--shows=1",
+        [WICK, "bench", "studio", "--json", "--keep", "--progress", "--held=0", "--control=0",
+         "--real-shape" if options.real_shape else "--shows=1",
          "--timeout=1m", f"--kinds={options.kinds}", f"--start-at={start}", f"--duration={options.seconds}s",
          f"--jobs-per-minute={jobs:.0f}", f"--calls-per-second={calls:.0f}", f"--seed={seed}"],
         capture_output=True, text=True)
@@ -136,6 +138,15 @@ def measure(options: argparse.Namespace) -> None:
         figures["killed"] = start + options.kill_after
         threading.Timer(figures["killed"] - time.time(), os.kill, (own[0]["pid"], signal.SIGKILL)).start()
 
+    def restart() -> None:
+        os.kill(own[0]["pid"], signal.SIGKILL)
+        time.sleep(1)
+        figures["restarted"] = time.time()
+        run(WICK, "node", "start", "--timeout=3m", *options.nodes)
+
+    if options.restart_after and options.index < options.servers * 2 / 3:
+        threading.Timer(start + options.restart_after - time.time(), restart).start()
+
     def counters() -> dict[str, Any]:
         answers = ask("status", "--counters") or {}
         return {name: answers.get(name) for name in options.nodes}
@@ -179,9 +190,13 @@ def main() -> None:
     measuring.add_argument("--lead", type=int, default=70, help="seconds for preparing the short jobs")
     measuring.add_argument("--times", type=float, default=1, help="multiplies the peak's rates")
     measuring.add_argument("--frames-times", type=float, help="multiplies the frames' rate instead of that")
+    measuring.add_argument("--jobs-times", type=float, help="likewise the short jobs' rate")
     measuring.add_argument("--wave", type=int, default=0, help="only this many frames of one shot, at once")
     measuring.add_argument("--cold", action="store_true", help="first restarts the processors")
     measuring.add_argument("--kill-after", type=float, default=0, help="seconds; the queue's leader dies")
+    measuring.add_argument("--restart-after", type=float, default=0,
+                           help="seconds; two thirds of the servers die, and start again a second later")
+    measuring.add_argument("--real-shape", action="store_true", help="as for `wick bench studio`")
     measuring.add_argument("--kinds", default=KINDS, help="of the short jobs")
     options = parser.parse_args()
     roles, options.nodes = zip(*nodes_of(options.index, options))

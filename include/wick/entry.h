@@ -36,20 +36,25 @@ struct Entry {
   uint64_t size = 0;
   uint32_t mode = 0;     // Permission bits.
   int64_t modified = 0;  // Nanoseconds since 1970. A directory keeps its own: see `Names::directory_time`.
-  std::string content;   // A file's `File::content`, or the path that a symlink points to.
-  bool home = false;     // A directory's one home entry, as opposed to a link to it.
-  bool sealed = false;   // It is, or is in, a tree that never changes.
-  uint64_t serial = 0;   // Chosen when the entry is made, and kept by renames: the mount's inode number.
-  int64_t changed = 0;   // When it last changed in any way, in nanoseconds since 1970.
+  // A file's `File::content`, or the path that a symlink points to. For a show on a processor, the member's
+  // own capability, in wire form: see docs/internals/shows.md.
+  std::string content;
+  bool home = false;    // A directory's one home entry, as opposed to a link to it.
+  bool sealed = false;  // It is, or is in, a tree that never changes.
+  uint64_t serial = 0;  // Chosen when the entry is made, and kept by renames: the mount's inode number.
+  int64_t changed = 0;  // When it last changed in any way, in nanoseconds since 1970.
   // Above 1 if a mount has given the file other names, which may have gone since. See
   // docs/internals/drafts.md.
   uint32_t links = 0;
   // Where the servers count those names. Without it, `links` is an earlier release's count.
   uint64_t link_set = 0;
+  // If it is a log whose earlier lengths the history has not kept: when the first of those was saved.
+  int64_t grown_since = 0;
   // Linux did not show how its writer ended, so that may have been killed halfway.
   bool end_unseen = false;
-  bool interim = false;    // A mount has saved it as a log.
-  bool is_output = false;  // A task has saved it as a declared output.
+  bool is_output = false;    // A task has saved it as a declared output.
+  bool is_show = false;      // It is a show's home, or the link that a member was given.
+  bool is_reserved = false;  // Changing it needs `d` on its directory.
 
   File file() const { return {capability, size, content}; }
 };

@@ -37,6 +37,7 @@ enum class Code : uint8_t {
   io = 19,           // The local machine refused something.
   incomplete = 20,   // An operation of several changes stopped partway. What it had done stays done.
   cross_grant = 24,  // The two directories were reached through different shares, so only a copy will do.
+  over_quota = 25,   // A tree that the change would add to has more than its quota allows.
 
   // A server's answers to the calling kernel, which acts on them. `trans` never returns these.
   busy = 64,       // Not executed; try again soon.

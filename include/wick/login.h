@@ -54,6 +54,8 @@ struct Login {
   // The claims of the file locks under which it works. Its changes, and its jobs', are refused once one has
   // been lost. It is called for each change.
   std::function<std::vector<uint64_t>()> locks = nullptr;
+  // For a task that a show's lead has queued again. Its mount shows only what this root has too.
+  std::optional<Capability> leads_root = std::nullopt;
 };
 
 }  // namespace wick

@@ -74,6 +74,13 @@ struct OutputWrite {
   bool is_newer = false;  // It has been written again since that claim was taken.
 };
 
+// Who made a change. It is empty for a change by the servers themselves, or by a release before 0.5.0.
+struct Author {
+  std::string user;  // The account's name. If the servers cannot find that out, `#` and its number.
+  std::string node;  // A processor's name, or any other machine's IP address.
+  uint64_t job = 0;
+};
+
 struct NameOptions {
   std::optional<uint64_t> if_version = std::nullopt;  // 0: the name must not exist.
   std::optional<uint32_t> mode = std::nullopt;
@@ -104,6 +111,8 @@ struct NameOptions {
   bool end_unseen = false;           // As in `Entry`.
   OutputWrite output = {};
   bool is_output = false;  // As in `Entry`.
+  // Only for the founder, who restores a backup: it is recorded in place of the caller.
+  std::optional<Author> author = std::nullopt;
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.
@@ -135,13 +144,6 @@ struct NameChange {
 };
 
 inline constexpr size_t kMaxBatchSize = 1024;
-
-// Who made a change. It is empty for a change by the servers themselves, or by a release before 0.5.0.
-struct Author {
-  std::string user;  // The account's name. If the servers cannot find that out, `#` and its number.
-  std::string node;  // A processor's name, or any other machine's IP address.
-  uint64_t job = 0;
-};
 
 // What has happened to a name without leaving a version in its history.
 enum class NameEvent : uint8_t { none, moved, amended, revoked, forgotten, destroyed };

@@ -8,6 +8,7 @@
 their writer as for one that sleeps.
 
 **Fix.** A large upload is released wherever it was sent. A chunk that reaches the disk after the release does not mark it as large again.
+A seal still did, on 2 seeds of 24, if it was waiting for its chunks when the release came. So a call that was in progress then releases the upload again as it ends.
 
 **Cost.** One more call for each server that was passed over. One that is out of reach at the release still waits.
 

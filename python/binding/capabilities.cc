@@ -48,14 +48,7 @@ Capability recover(PyConnection& connection, const py::object& target) {
 
 void destroy(PyConnection& connection, const py::object& target) {
   connection.call([text = text_from(target)](Client& client) -> Result<void> {
-    Kernel& kernel = client.session.kernel();
-    const Capability doomed = WICK_TRY(capability_at(client, text));
-    if (Result<void> checked = check_fences(client, client.login.root); !checked) {
-      // A fenced caller must still be able to clear away its jobs, processes and segments.
-      const Result<proto::Info> found = object::info(kernel, doomed, client.deadline());
-      if (!found || found->kind() == "file" || found->kind() == "directory") return checked;
-    }
-    return object::destroy(kernel, doomed, client.deadline());
+    return destroy_unless_fenced(client, WICK_TRY(capability_at(client, text)));
   });
 }
 

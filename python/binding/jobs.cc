@@ -266,9 +266,10 @@ void bind_handles(py::module_& module) {
 
 std::vector<Job> jobs(const std::shared_ptr<PyConnection>& connection, size_t limit, bool unfinished,
                       const std::optional<std::string>& name, const std::optional<std::string>& state,
-                      const std::optional<std::string>& user, bool everyone) {
+                      const std::optional<std::string>& user, bool everyone, const py::object& show) {
   JobSearch search{unfinished, everyone, name.value_or(""), user};
   if (state) search.states = {*state};
+  if (!show.is_none()) search.show = text_from(show);
   std::vector<Job> found;
   for (const proto::JobStatus& job :
        connection->call([&](Client& client) { return search.find(in_steps(client), limit); })) {
@@ -395,7 +396,7 @@ void bind_jobs(py::module_& module, ConnectionClass& connection) {
            "Queues a job durably. More keywords are the options of `wick submit`.")
       .def("job", handle<Job>, "cap"_a, "The job with that capability.")
       .def("jobs", jobs, "limit"_a = 1000, "unfinished"_a = false, py::kw_only(), "name"_a = py::none(),
-           "state"_a = py::none(), "user"_a = py::none(), "all"_a = false,
+           "state"_a = py::none(), "user"_a = py::none(), "all"_a = false, "show"_a = py::none(),
            "This login's jobs, the newest first.")
       .def("processors", processors)
       .def("drain", drain, "node"_a, "undo"_a = false, "Gives a processor no more work, or takes it back.")

@@ -54,6 +54,9 @@ PYBIND11_MODULE(_wick, module) {
   bind_capabilities(module, connection);
   bind_names(module, connection);
   bind_snapshots(module, connection);
+  bind_shows(module, connection);
+  bind_changes(module, connection);
+  bind_quotas(module, connection);
   bind_batches(connection);
   bind_files(module, connection);
   bind_jobs(module, connection);

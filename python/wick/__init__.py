@@ -7,9 +7,11 @@
 Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 """
 
-from ._wick import (Author, Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
-                    Processor, Result, RolledBack, Share, Snapshot, Task, Usage, __version__)
+from ._wick import (Author, Capability, Change, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry,
+                    Process, Processor, Result, RolledBack, Share, ShowMember, Snapshot, Space, Task, Usage,
+                    __version__)
 from .administering import expel_fleet, fleet_ticket, join, recover, rekey, renew_user
+from .backups import create_backup, list_backups, prune_backups, restore_backup, verify_backups
 from .connecting import connect
 from .disks import add_disks, retire_disk
 from .errors import Error, OutcomeUnknown
@@ -18,6 +20,7 @@ from .service import Service
 __all__ = [
     "Author",
     "Capability",
+    "Change",
     "Connection",
     "Entry",
     "Error",
@@ -33,17 +36,24 @@ __all__ = [
     "RolledBack",
     "Service",
     "Share",
+    "ShowMember",
     "Snapshot",
+    "Space",
     "Task",
     "Usage",
     "__version__",
     "add_disks",
     "connect",
+    "create_backup",
     "expel_fleet",
     "fleet_ticket",
     "join",
+    "list_backups",
+    "prune_backups",
     "recover",
     "rekey",
     "renew_user",
+    "restore_backup",
     "retire_disk",
+    "verify_backups",
 ]

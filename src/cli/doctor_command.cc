@@ -5,6 +5,9 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/connect/connect.h"
@@ -26,6 +29,7 @@ namespace {
 using Finding = Result<std::string>;
 
 constexpr int kWantedBuffer = 4 << 20;
+constexpr uint64_t kWantedNeighbours = 16384;
 constexpr int kWantedMtu = kSafeDatagram + 28;  // The IPv4 and UDP headers.
 constexpr size_t kLargeRequest = 16 << 10;
 
@@ -74,6 +78,30 @@ Finding check_buffers() {
   return fail(Code::io, fmt::format("a socket can hold only {0}, which slows large transfers; as root, run "
                                     "`sysctl net.core.rmem_max={1} net.core.wmem_max={1}`",
                                     size_text(size / 2), kWantedBuffer));
+}
+
+// Linux drops packets to any further machine on the local network once this table is full.
+Finding check_neighbours() {
+  uint64_t limit = 0;
+  if (!(std::ifstream("/proc/sys/net/ipv4/neigh/default/gc_thresh3") >> limit))
+    return "the table is the host's, so check there too";
+  // A heading is followed by a line for each core, which begins with the table's size and ends with its
+  // overflows.
+  std::ifstream figures("/proc/net/stat/arp_cache");
+  uint64_t entries = 0;
+  bool has_overflowed = false;
+  std::string line;
+  for (std::getline(figures, line); std::getline(figures, line);) {
+    std::istringstream(line) >> std::hex >> entries;
+    has_overflowed |= !line.ends_with(" 00000000");
+  }
+  if (limit >= kWantedNeighbours || (!has_overflowed && entries < limit * 3 / 4))
+    return fmt::format("Linux knows {} machines, and has room for {}", entries, limit);
+  return fail(Code::io,
+              fmt::format("Linux has room for only {0} machines, which is {1}; as root, run `sysctl "
+                          "net.ipv4.neigh.default.gc_thresh2={2} net.ipv4.neigh.default.gc_thresh3={3}`",
+                          limit, has_overflowed ? "too few" : "nearly used up", kWantedNeighbours / 2,
+                          kWantedNeighbours));
 }
 
 Finding check_privacy(const Folder& folder) {
@@ -184,6 +212,7 @@ Result<void> doctor_command(Command& command) {
   report.add("fuse", check_fuse());
   report.add("namespaces", check_namespaces());
   report.add("socket buffers", check_buffers());
+  report.add("neighbours", check_neighbours());
   report.add("secrets", check_privacy(command.folder()));
   const Folder& folder = command.folder();
   if (!is_present(folder.settings()) && !is_present(folder.login()) && !environment("WICK_LOGIN")) {

@@ -38,6 +38,7 @@ Json entry_json(const Entry& entry) {
   }
   if (entry.modified == kUnknownTime) json["modified"] = nullptr;
   if (entry.end_unseen) json["end_unseen"] = true;
+  if (entry.is_reserved) json["reserved"] = true;
   if (entry.kind == EntryKind::directory && entry.version != 0) json["home"] = entry.home;
   return json;
 }

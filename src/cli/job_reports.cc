@@ -6,6 +6,7 @@
 #include "client/connect/admin.h"
 #include "client/jobs/frames.h"
 #include "watch/sample.h"
+#include "wick/shows.h"
 
 namespace wick::cli {
 namespace {
@@ -45,12 +46,13 @@ Json job_json(const proto::JobStatus& job) {
   return json;
 }
 
-// If `owners` gives the names of accounts, the table has a column for each job's owner.
+// If `owners` gives the names of accounts, the table has a column for each job's owner. Any other account
+// shows as `unnamed`.
 Result<void> print_jobs(const std::vector<proto::JobStatus>& jobs,
-                        std::map<uint64_t, std::string> owners = {}) {
+                        std::map<uint64_t, std::string> owners = {}, std::string_view unnamed = {}) {
   constexpr std::string_view kRow = "{:>7} {:<9} {:>13} {:>7} {:>6} {:>8}  {}{}{}\n";
-  const auto owner = [shown = !owners.empty()](std::string_view name) {
-    return shown ? fmt::format("{:<12} ", name.empty() ? "(removed)" : printable(name)) : "";
+  const auto owner = [unnamed, shown = !owners.empty()](std::string_view name) {
+    return shown ? fmt::format("{:<12} ", printable(name.empty() ? unnamed : name)) : "";
   };
   std::string text =
       fmt::format(kRow, "ID", "STATE", "DONE", "RUNNING", "FAILED", "PRIORITY", owner("USER"), "NAME", "");
@@ -183,22 +185,26 @@ Result<void> jobs_command(Command& command) {
   command.option("--user", search.user, "this user's jobs, for an administrator");
   command.option("--name", search.name, "only jobs with this in their name");
   command.option("--state", search.states, "only jobs in this state");
+  command.option("--show", search.show, "only this show's jobs; for a lead, whoever owns them");
   command.parse();
   return command.with_client([&](Client& client) -> Result<void> {
     if (job) return show_job(command, Jobs(client), WICK_TRY(find_job(client, *job)));
     std::vector<proto::JobStatus> jobs = WICK_TRY(search.find(client, limit));
     std::ranges::reverse(jobs);
     std::map<uint64_t, std::string> owners;
-    const bool everyone = search.everyone || search.user;
+    const bool everyone = search.everyone || search.user || (!search.show.empty() && client.login.admin_pass);
     if (everyone) {
       for (const proto::Account& each : WICK_TRY(WICK_TRY(Admin::of(client)).accounts()))
         owners[each.number()] = each.name();
+    } else if (!search.show.empty()) {
+      for (const ShowMember& each : Shows(client).members(search.show).value_or(std::vector<ShowMember>()))
+        owners[each.account] = each.user;
     }
-    if (!command.json()) return print_jobs(jobs, owners);
+    if (!command.json()) return print_jobs(jobs, owners, everyone ? "(removed)" : "(no member)");
     Json list = Json::array();
     for (const proto::JobStatus& status : jobs) {
       list.push_back(job_json(status));
-      if (everyone) list.back()["user"] = owners[status.account()];
+      if (!owners.empty()) list.back()["user"] = owners[status.account()];
     }
     return print_json({{"jobs", list}});
   });

@@ -62,14 +62,4 @@ void forget_temporary(const Path& path) {
   all.paths.erase(path);
 }
 
-Result<Descriptor> make_nameless_file(const std::string& contents) {
-  std::error_code error;
-  const Path folder = std::filesystem::temp_directory_path(error);
-  std::string path = (error ? "/tmp" : folder) / "wick-output-XXXXXX";
-  Descriptor file(mkostemp(path.data(), O_CLOEXEC));
-  if (!file) return system_error("cannot hold " + contents + " in " + path);
-  unlink(path.c_str());
-  return file;
-}
-
 }  // namespace wick::cli

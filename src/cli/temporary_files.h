@@ -5,7 +5,7 @@
 #include <shared_mutex>
 
 #include "cli/command.h"
-#include "platform/linux/descriptor.h"
+#include "platform/linux/nameless_file.h"
 
 namespace wick::cli {
 
@@ -19,8 +19,5 @@ std::shared_lock<std::shared_mutex> put_off_signals();
 bool make_temporary(const Path& path, const std::function<bool()>& make);
 // For a file that has been renamed or removed.
 void forget_temporary(const Path& path);
-
-// An empty file in the folder for temporary files. `contents` is for the error.
-Result<Descriptor> make_nameless_file(const std::string& contents);
 
 }  // namespace wick::cli

@@ -6,15 +6,13 @@
 
 #include "cli/command.h"
 #include "cli/handout.h"
+#include "cli/login_text.h"
 #include "cli/output.h"
 #include "client/connect/admin.h"
 #include "client/connect/connect.h"
 #include "client/connect/local_files.h"
-#include "client/connect/seeds.h"
 #include "client/connect/settings.h"
-#include "client/locate/locator.h"
 #include "client/names/custody.h"
-#include "client/names/name_calls.h"
 #include "node/local/node_folders.h"
 #include "protocol/outage.h"
 #include "wick/names.h"
@@ -69,13 +67,8 @@ class NewLogin {
     return Handout::open(to, "the login of " + name + " in " + settings_.cluster.port.text());
   }
 
-  // Its root gets a grant, so that renewing the login ends whatever has been got through it.
-  Result<std::string> text_of(const Client& client, Login login) const {
-    login.root =
-        WICK_TRY(name_calls::share(client, login.root, kAllRights, sequence_of(login.file_pass.object)));
-    const LoginFile text{settings_.cluster.port,
-                         lasting_seeds(settings_.seed_names, *client.session.locator().known()), login};
-    return "# A Wick login. Keep it private.\n" + toml_text(text);
+  Result<std::string> text_of(const Client& client, const Login& login) const {
+    return login_text(client, settings_, login);
   }
 
   Result<void> report() const {

@@ -57,15 +57,29 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
   last_heard_ = now();
   on_packet(read_timestamps(reader));
 
+  std::optional<uint32_t> tracer;
+  std::optional<uint32_t> turn_tracer;
   for (Frame frame; !reader.rest().empty() && read_frame(reader, frame);) {
     if (frame.type == FrameType::ack) {
       if (outflow_) outflow_->on_ack(frame.ack);
       on_ack(frame.ack);
       continue;
     }
+    if (frame.type == FrameType::tracer) tracer = frame.total;
+    if (frame.type == FrameType::turn_tracer) turn_tracer = frame.total;
+    if (frame.type == FrameType::receipt || frame.type == FrameType::turn_receipt) {
+      LinkTurns& turns = frame.type == FrameType::receipt ? endpoint_.link_turns() : endpoint_.intake_turns();
+      turns.on_receipt(id_, frame.total, frame.wait + endpoint_.socket().waited());
+    }
     if (frame.type == FrameType::fits && outflow_) outflow_->on_fits(frame.total);
     if (frame.is_bulk()) note_chunk(frame);
     on_frame(frame);
+  }
+  if (tracer) send_receipt(FrameType::receipt, *tracer);
+  if (turn_tracer) {
+    // The receipt follows the turn's bytes, and so meets the same queue.
+    if (outflow_) outflow_->pump();
+    send_receipt(FrameType::turn_receipt, *turn_tracer);
   }
   if (outflow_) outflow_->on_peer_heard();
   if (after_gap) on_gap();
@@ -90,6 +104,41 @@ Timestamps ChannelEnd::read_timestamps(Reader& reader) {
 
 uint32_t ChannelEnd::server_clock() const {
   return sends_ == PacketType::to_server ? clock_to_echo_.value_or(0) : reading_at(last_heard_);
+}
+
+bool ChannelEnd::takes_turns() const {
+  return version() >= kFirstVersionWithRanges && peer_.ip != endpoint_.address().ip;
+}
+
+bool ChannelEnd::may_burst(LinkTurns::Sender& sender, bool has_little) {
+  if (!takes_turns()) return true;
+  LinkTurns& turns = endpoint_.link_turns();
+  if (!turns.admits(sender, has_little)) return false;
+  add_tracer(FrameType::tracer, turns.link().before_burst(id_, now()));
+  return true;
+}
+
+void ChannelEnd::note_burst(LinkTurns::Sender& sender, size_t bytes, LinkTurns::Cost cost) {
+  if (bytes == 0 || !takes_turns()) return;
+  sender.charge(bytes, cost);
+  add_tracer(FrameType::tracer, endpoint_.link_turns().link().on_sent(id_, &link_period_, bytes, now()));
+}
+
+void ChannelEnd::add_tracer(FrameType type, std::optional<uint32_t> serial) {
+  if (!serial) return;
+  Writer out = add_frame(1 + sizeof(uint32_t));
+  write_type(out, type).number(*serial);
+}
+
+// It leaves at once, since threads that are ready to run would otherwise pass for a queue.
+void ChannelEnd::send_receipt(FrameType type, uint32_t serial) {
+  Writer out = add_frame(1 + 2 * sizeof(uint32_t));
+  write_type(out, type).number(serial).number(microseconds(endpoint_.socket().waited()));
+  flush();
+}
+
+void ChannelEnd::write_queued(Writer& out, Duration wait) {
+  write_type(out, FrameType::queued).number(microseconds(std::min<Duration>(wait, kLongestTurn)));
 }
 
 void ChannelEnd::note_chunk(const Frame& chunk) {

@@ -29,11 +29,17 @@ namespace wick::kernel {
 // With this many calls at once on a channel, later packets show a loss sooner than a timer does.
 inline constexpr size_t kManyCalls = 16;
 
+// A shorter wait for the link is hidden in a round trip's jitter, and nobody is told of it.
+inline constexpr Duration kNotableWait = 500us;
+// A server's word for a longer wait is not taken, so that its death is still noticed soon.
+inline constexpr Duration kLongestTurn = 250ms;
+
 class ChannelEnd : public Flushable {
  public:
   ChannelId id() const { return id_; }
   Address peer() const { return peer_; }
   Instant last_heard() const { return last_heard_; }
+  virtual ProtocolVersion version() const = 0;
 
   // Opens a sealed packet in place and acts on its frames. False if it is forged or a replay.
   bool receive(std::span<uint8_t> datagram);
@@ -46,6 +52,7 @@ class ChannelEnd : public Flushable {
   // Called at the client. Its first packet echoes the server's clock, so that the server knows the round trip
   // in time for its first reply.
   void on_handshake(ClockReading server_clock, std::optional<Duration> round_trip);
+  void on_invited() { invited_at_ = last_heard_; }
   // Called before a packet's frames. The packet has an echo if the peer has heard from this end since its
   // previous packet.
   virtual void on_packet(const Timestamps& packet) = 0;
@@ -67,6 +74,9 @@ class ChannelEnd : public Flushable {
   // For each slot from `first` on, `started` has the last sequence that reached a thread.
   void add_close(size_t slots, size_t first, std::span<const uint32_t> started);
 
+  // Says how long bulk waits for each turn on this machine's link.
+  static void write_queued(Writer& out, Duration wait);
+
   // Made on first use, since most channels never send chunks.
   Outflow& outflow();
   // Stops sending this slot's message. True if part of it has never been sent.
@@ -85,9 +95,13 @@ class ChannelEnd : public Flushable {
   Duration retry_time(Instant now) const {
     return std::max(round_trip_.retry_time(now), 2 * endpoint_.lag(peer_, now));
   }
+  Duration least_round_trip() const { return round_trip_.surely_needed(); }
+  // The retry time, or more if the kernel's other channels have met more delay.
+  virtual Duration time_for_answer(Instant now) const { return retry_time(now); }
   uint64_t packets_exchanged() const { return next_packet_ + arrived_.newest(); }
 
  private:
+  friend class Intake;
   friend class Outflow;
   friend class RangeAnswerer;
   friend class RangeReader;
@@ -102,6 +116,14 @@ class ChannelEnd : public Flushable {
   Timestamps read_timestamps(Reader& reader);
   // In microseconds, as of the last packet heard.
   uint32_t server_clock() const;
+  // Whether its bulk waits for the link's turns. That of an earlier release cannot be traced.
+  bool takes_turns() const;
+  // As `LinkTurns::admits`.
+  bool may_burst(LinkTurns::Sender& sender, bool has_little);
+  // After each burst of bulk. A tracer may be gathered, to follow it.
+  void note_burst(LinkTurns::Sender& sender, size_t bytes, LinkTurns::Cost cost);
+  void add_tracer(FrameType type, std::optional<uint32_t> serial);
+  void send_receipt(FrameType type, uint32_t serial);
   void note_chunk(const Frame& chunk);
   void probe_size(size_t size);
   void add_ack();
@@ -114,7 +136,9 @@ class ChannelEnd : public Flushable {
   bool ack_due_ = false;
   bool message_tail_heard_ = false;
   uint32_t copy_credit_ = 0;
+  uint32_t link_period_ = 0;
   Instant last_chunk_at_;
+  Instant invited_at_ = Instant::min();
   uint64_t newest_acknowledged_ = 0;
   std::optional<uint32_t> clock_to_echo_;
   Instant last_heard_;

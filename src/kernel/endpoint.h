@@ -11,6 +11,7 @@
 #include "kernel/bulk/chunk_burst.h"
 #include "kernel/bulk/parity.h"
 #include "kernel/counters.h"
+#include "kernel/link/link_turns.h"
 #include "kernel/secure/handshake.h"
 #include "kernel/tuning.h"
 #include "kernel/wire/packet.h"
@@ -41,6 +42,8 @@ class Endpoint {
   Counters& counters() { return counters_; }
   const Tuning& tuning() const { return tuning_; }
   BurstTurns& burst_turns() { return burst_turns_; }
+  LinkTurns& link_turns() { return link_turns_; }
+  LinkTurns& intake_turns() { return intake_turns_; }
   Ephemeral take_ephemeral() { return ephemerals_.take(); }
 
   void favour(std::vector<Address> peers) { socket_->favour(favoured_ = std::move(peers)); }
@@ -92,6 +95,8 @@ class Endpoint {
   Duration lag_{};
   Instant lag_ends_;
   BurstTurns burst_turns_{counters_.loop};
+  LinkTurns link_turns_{counters_.loop, SharedLink::Way::out};
+  LinkTurns intake_turns_{counters_.loop, SharedLink::Way::in};
   Ephemerals ephemerals_{counters_.loop};
   std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kSafeDatagram);
   size_t burst_size_ = 0;

@@ -46,11 +46,29 @@ Result<RangeBytes> SocketKernel::read_range(const RangeRequest& request) {
   Route& route = route_to(request.port);
   const std::shared_ptr<ClientChannel> channel = route.working_channel(loop().now());
   if (!channel || channel->version() < kFirstVersionWithRanges) return fail(Code::unavailable);
+  if (const LinkQueue queue = channel->link_queue();
+      queue.wait > request.most_wait && loop().now() < queue.until)
+    return fail(Code::busy);
   // The channel refers to its route, which lasts while it has a waiter.
   Signal unheeded(loop());
   RouteWaiter waiter(unheeded);
   route.join(waiter);
   return channel->ranges().read(request);
+}
+
+const ClientChannel* SocketKernel::present_channel(const Port& port) const {
+  const auto route = routes_.find(port);
+  return route != routes_.end() ? route->second.present_channel() : nullptr;
+}
+
+LinkQueue SocketKernel::queue_at(const Port& port) {
+  const ClientChannel* channel = present_channel(port);
+  return channel != nullptr ? channel->link_queue() : LinkQueue();
+}
+
+Instant SocketKernel::takes_turns_until(const Port& port) {
+  const ClientChannel* channel = present_channel(port);
+  return channel != nullptr ? channel->takes_turns_until() : Instant::min();
 }
 
 void SocketKernel::serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) {

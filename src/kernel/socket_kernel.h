@@ -35,6 +35,7 @@ class SocketKernel final : public Kernel, public Ranges {
   // Call it before the first `listen`.
   void set_feeder(std::unique_ptr<InboxFeeder> feeder) { feeder_ = std::move(feeder); }
   ClockCheck& clock_check() { return clock_check_; }
+  Endpoint& endpoint() { return endpoint_; }
 
   Loop& loop() override { return endpoint_.loop(); }
   Address address() const override { return endpoint_.address(); }
@@ -44,6 +45,9 @@ class SocketKernel final : public Kernel, public Ranges {
   std::unique_ptr<Listener> listen(const PortKey& key) override;
 
   Result<RangeBytes> read_range(const RangeRequest& request) override;
+  LinkQueue queue_at(const Port& port) override;
+  Instant takes_turns_until(const Port& port) override;
+  bool gives_turns() override { return endpoint_.intake_turns().link().wait() >= kNotableWait; }
   void serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) override;
 
   void set_resolver(Resolver* resolver) override;
@@ -64,6 +68,7 @@ class SocketKernel final : public Kernel, public Ranges {
   std::optional<ClockForecast> forecast_clock(const Port& port) override;
 
  private:
+  const ClientChannel* present_channel(const Port& port) const;
   Route& route_to(const Port& port);
   bool receive(Address from, std::span<uint8_t> datagram);
   void tidy();

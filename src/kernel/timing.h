@@ -82,6 +82,10 @@ class RoundTrip {
     guess_ = std::min(round_trip * 5 / 4 + kLeastMargin + kKeyExchange, kMostGuessed);
   }
   Duration shortest() const { return shortest_; }
+  // A few samples may all be from a burst.
+  Duration surely_needed() const {
+    return samples_ < kEnoughSamples ? std::min(shortest_, kMostGuessed) : shortest_;
+  }
   Duration last_delay() const { return last_ - shortest_; }
 
  private:

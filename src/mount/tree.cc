@@ -1,6 +1,7 @@
 #include "mount/tree.h"
 
 #include "client/claims/claimant.h"
+#include "mount/files/membership.h"
 #include "mount/fuse/last_resorts.h"
 
 namespace wick::mount {
@@ -8,7 +9,9 @@ namespace {
 
 std::shared_ptr<IndexWriter> index_for(const Client& user, const MountOptions& options) {
   if (options.place) return SharedIndexes::for_desk(user.session, user.login.root);
-  return options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root);
+  // The index has whatever the root's other jobs have seen.
+  if (options.caches == nullptr || user.login.leads_root) return nullptr;
+  return options.caches->indexes.for_root(user.login.root);
 }
 
 }  // namespace
@@ -47,13 +50,14 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       linux_names(processes, outputs, Descriptor(options.returners_descriptor)),
       index(client, index_for(user, options), options.for_job),
       offers(options.caches == nullptr ? nullptr : &options.caches->pages),
-      inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
+      inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor), kernel_cache.fills()) {
   publisher.on_saved = [this, tell_drafts = publisher.on_saved](Inode& inode) {
     first_looks.note_save(inode);
     tell_drafts(inode);
   };
   kernel_cache.fills().before_change = std::bind_front(&Offers::withdraw, &offers);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
+  inodes.on_found = [this](Inode& inode) { Membership::note(client, inode); };
 }
 
 }  // namespace wick::mount

@@ -8,6 +8,7 @@
 #include "mount/files/core.h"
 #include "mount/files/inodes.h"
 #include "mount/files/open_changes.h"
+#include "mount/files/overlap.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/freshness/linux_names.h"
 #include "mount/freshness/linux_pages.h"
@@ -64,6 +65,7 @@ struct Tree {
   // Reads of bytes have their own patience, since a file whose two holders are cut off says nothing about the
   // name groups.
   PatientReads read_bytes{client};
+  Overlap overlap{client, drafts.failures()};
   EntryReplies replies{client.session, inodes, kernel_cache, outputs};
   LinuxNames linux_names;
   OpenChanges open_changes{loop};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <system_error>
+#include <utility>
 
 namespace wick {
 namespace {
@@ -25,10 +26,12 @@ bool is_disk_failure(std::string_view message) {
 Result<void> outlast_failure(Loop& loop, Disk& disk, const Consent& consent,
                              const std::function<Result<void>()>& attempt) {
   int failures = 0;
-  for (bool first = true;; first = false) {
+  for (std::string last;;) {
     const Result<void> result = attempt();
     if (result || !is_disk_failure(result.error().message)) return result;
-    if (first) spdlog::error("waiting for the disk: {}", result.error().message);
+    if (last.empty()) spdlog::error("waiting for the disk: {}", result.error().message);
+    // A disk that fails calls at random can fail every long attempt and pass the short test.
+    if (std::exchange(last, result.error().message) != result.error().message) failures = 0;
     failures = disk.self_test() ? failures + 1 : 0;
     if (failures > kFailuresOfABadSector && consent(result.error()))
       return fail(Code::corrupt, result.error().message);

@@ -16,8 +16,8 @@ bool is_disk_failure(std::string_view message);
 using Consent = std::function<bool(const Error& failure)>;
 inline bool always(const Error& /*failure*/) { return true; }
 
-// Repeats `attempt` for as long as the disk fails it. Gives `corrupt` once that has gone on for 10 s on a
-// disk that otherwise works, and `consent` agrees.
+// Repeats `attempt` for as long as the disk fails it. Gives `corrupt` once it has failed in the same way for
+// 10 s on a disk that otherwise works, and `consent` agrees.
 Result<void> outlast_failure(Loop& loop, Disk& disk, const Consent& consent,
                              const std::function<Result<void>()>& attempt);
 

@@ -33,6 +33,7 @@ std::string_view code_name(Code code) {
     case Code::io: return "io";
     case Code::incomplete: return "incomplete";
     case Code::cross_grant: return "cross_grant";
+    case Code::over_quota: return "over_quota";
     case Code::busy: return "busy";
     case Code::not_here: return "not_here";
     case Code::forgotten: return "forgotten";

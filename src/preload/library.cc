@@ -17,7 +17,7 @@
 #include "preload/answers.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
-#include "preload/offered_reads.h"
+#include "preload/offered_streams.h"
 #include "protocol/saving.h"
 
 namespace wick::preload {
@@ -65,21 +65,25 @@ FILE* opened(FILE* stream, const char* mode) {
   return stream;
 }
 
+// The buffer is one chunk, so it does not delay the sending of the first chunk.
+constexpr ptrdiff_t kLargeBuffer = 256 << 10;
+constexpr int kCallerOwnsBuffer = 1;  // Without this flag, the C library frees the buffer when it is done.
+
+void give_buffer(FILE* stream, size_t size) {
+  char* buffer = static_cast<char*>(malloc(size));
+  if (buffer != nullptr && setvbuf(stream, buffer, _IOFBF, size) == 0) {
+    stream->_flags &= ~kCallerOwnsBuffer;
+  } else {
+    free(buffer);
+  }
+}
+
 // Each write to the mount is a round trip, and stdio's buffer is 8 KiB whatever `st_blksize` asks for.
 FILE* with_large_buffer(FILE* stream, const char* mode) {
-  // The buffer is one chunk, so it does not delay the sending of the first chunk.
-  constexpr size_t kBufferSize = 256 << 10;
-  constexpr int kCallerOwnsBuffer = 1;  // Without this flag, the C library frees the buffer at `fclose`.
-  if (kOnDesk || stream == nullptr || mode[0] != 'w' || std::strchr(mode, '+') != nullptr) return stream;
+  if (kOnDesk || stream == nullptr || mode[0] != 'w') return stream;
   const int saved = errno;
-  if (struct statx file; identify(fileno(stream), "", file) && job_view.is_on_mount(file)) {
-    char* buffer = static_cast<char*>(malloc(kBufferSize));
-    if (buffer != nullptr && setvbuf(stream, buffer, _IOFBF, kBufferSize) == 0) {
-      stream->_flags &= ~kCallerOwnsBuffer;
-    } else {
-      free(buffer);
-    }
-  }
+  if (struct statx file; identify(fileno(stream), "", file) && job_view.is_on_mount(file))
+    give_buffer(stream, kLargeBuffer);
   errno = saved;
   return stream;
 }
@@ -90,6 +94,22 @@ std::optional<bool> is_in_name_space(int descriptor, struct statx& file) {
   struct statx root;
   if (!identify(descriptor, "", file) || !identify(AT_FDCWD, JobView::kRoot, root)) return {};
   return file.stx_dev_major == root.stx_dev_major && file.stx_dev_minor == root.stx_dev_minor;
+}
+
+// A stream that can be read fills its buffer at each seek, and a linker makes hundreds.
+int after_seek(FILE* stream, int result) {
+  constexpr int kCannotBeRead = 4;
+  constexpr int kBufferedByLines = 0x200;
+  constexpr int kIsFile = 0x2000;  // A memory stream's buffer is its data, and may have any size.
+  if (result != 0) return result;
+  const int saved = errno;
+  flockfile(stream);
+  if ((stream->_flags & (kCallerOwnsBuffer | kCannotBeRead | kBufferedByLines | kIsFile)) == kIsFile &&
+      stream->_mode <= 0 && stream->_IO_buf_end - stream->_IO_buf_base == kLargeBuffer)
+    give_buffer(stream, BUFSIZ);
+  funlockfile(stream);
+  errno = saved;
+  return 0;
 }
 
 // 0 if there is no such limit.
@@ -278,6 +298,39 @@ ssize_t pread(int descriptor, void* out, size_t size, off_t offset) {
 }
 ssize_t pread64(int descriptor, void* out, size_t size, off64_t offset) {
   WICK_ANSWER(offered_reads.pread(descriptor, out, size, offset), pread64, descriptor, out, size, offset);
+}
+void* mmap(void* at, size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
+  WICK_NEXT(mmap);
+  return offered_reads.note_mapping((*next)(at, size, protection, flags, descriptor, offset), size,
+                                    protection, flags, descriptor);
+}
+void* mmap64(void* at, size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
+  WICK_NEXT(mmap64);
+  return offered_reads.note_mapping((*next)(at, size, protection, flags, descriptor, offset), size,
+                                    protection, flags, descriptor);
+}
+size_t fread(void* out, size_t size, size_t count, FILE* stream) {
+  WICK_ANSWER(offered_streams.read(out, size, count, stream), fread, out, size, count, stream);
+}
+size_t __fread_chk(void* out, size_t room, size_t size, size_t count, FILE* stream) {
+  WICK_ANSWER(size * count <= room ? offered_streams.read(out, size, count, stream) : std::nullopt,
+              __fread_chk, out, room, size, count, stream);
+}
+
+int fseek(FILE* stream, long offset, int whence) {
+  WICK_NEXT(fseek);
+  if (const auto answer = offered_streams.seek(stream, offset, whence)) return *answer;
+  return after_seek(stream, (*next)(stream, offset, whence));
+}
+int fseeko(FILE* stream, off_t offset, int whence) {
+  WICK_NEXT(fseeko);
+  if (const auto answer = offered_streams.seek(stream, offset, whence)) return *answer;
+  return after_seek(stream, (*next)(stream, offset, whence));
+}
+int fseeko64(FILE* stream, off64_t offset, int whence) {
+  WICK_NEXT(fseeko64);
+  if (const auto answer = offered_streams.seek(stream, offset, whence)) return *answer;
+  return after_seek(stream, (*next)(stream, offset, whence));
 }
 
 // A job's other file systems are read-only or end with it, so they have nothing to save.

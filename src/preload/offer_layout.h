@@ -67,6 +67,9 @@ struct ReadNews {
 // An `ioctl` on a file that is open for reading. It brings what is wanted into the file's store, and offers
 // that. ENOTTY says that the file's reads are better left to Linux.
 inline constexpr unsigned kTellOfReads = _IOW('W', 0xe8, ReadNews);
+// Another, for a file that has just been mapped. If it succeeds, the mount will read around each fault, so
+// Linux need not.
+inline constexpr unsigned kTellOfMapping = _IO('W', 0xe9);
 
 // True if `out` has all the bytes, and otherwise it may have anything. `calls` has `open(inode)`, which gives
 // a descriptor of the offered store, `read(descriptor, out, size, offset)`, `close(descriptor)` and `now()`.

@@ -13,11 +13,19 @@ namespace wick::preload {
 
 class OfferedReads {
  public:
+  // Linux gives a run of reads below this size sooner, since it then reads ahead.
+  static constexpr size_t kShortestInARun = 16 << 10;
+
   // Only such descriptors are looked at, so a read of anything else makes no further system call.
   int note_open(int descriptor, bool only_reads) {
-    if (descriptor >= 0 && descriptor < kMostDescriptors) is_hopeful_[descriptor] = only_reads;
+    if (descriptor >= 0 && descriptor < kMostDescriptors)
+      hopes_[descriptor] = only_reads ? Hope::some : Hope::none;
     return descriptor;
   }
+  bool is_hopeful(int descriptor) const { return hope_for(descriptor) != Hope::none; }
+  // For a hopeful one. A stream that reads a little at a time is left to Linux until it has been moved.
+  void note_seek(int descriptor) { hopes_[descriptor] = Hope::has_sought; }
+  bool has_sought(int descriptor) const { return hope_for(descriptor) == Hope::has_sought; }
 
   Answer<ssize_t> pread(int descriptor, void* out, size_t size, off_t offset) {
     if (!is_worth_trying(descriptor, size) || offset < 0) return {};
@@ -44,13 +52,28 @@ class OfferedReads {
     return count;
   }
 
+  // Linux would take 32 pages for each scattered tile, only for the mount to decline them.
+  void* note_mapping(void* address, size_t size, int protection, int flags, int descriptor) const {
+    if (address == MAP_FAILED || size < kSmallestAdvisedMapping || protection != PROT_READ ||
+        (flags != MAP_SHARED && flags != MAP_PRIVATE) || !is_hopeful(descriptor))
+      return address;
+    const int saved = errno;
+    if (struct statx file; identify(descriptor, "", file) && job_view.is_on_mount(file) &&
+                           syscall(SYS_ioctl, descriptor, kTellOfMapping, 0) == 0)
+      syscall(SYS_madvise, address, size, MADV_RANDOM);
+    errno = saved;
+    return address;
+  }
+
  private:
+  enum class Hope : uint8_t { none, some, has_sought };
+
   static constexpr int kMostDescriptors = 1 << 14;
   // Linux gives a shorter read from its own pages in less time than the checks here take.
   static constexpr size_t kShortestRead = 2048;
-  // So it does for a run of reads below this size, since it then reads ahead.
-  static constexpr size_t kShortestInARun = 16 << 10;
   static constexpr uint64_t kShortReadsInARun = 16;
+  // A smaller file is soon fetched whole.
+  static constexpr size_t kSmallestAdvisedMapping = 2 << 20;
   // A stream is fetched ahead only as the mount hears of its progress.
   static constexpr uint64_t kMostBytesUntold = 1 << 20;
 
@@ -95,11 +118,17 @@ class OfferedReads {
   }
 
   bool is_worth_trying(int descriptor, size_t size) const {
-    return size >= kShortestRead && size <= kLongestOfferedRead && descriptor >= 0 &&
-           descriptor < kMostDescriptors && is_hopeful_[descriptor];
+    return size >= kShortestRead && size <= kLongestOfferedRead && is_hopeful(descriptor);
   }
 
-  bool give_up(int descriptor) { return is_hopeful_[descriptor] = false; }
+  Hope hope_for(int descriptor) const {
+    return descriptor >= 0 && descriptor < kMostDescriptors ? hopes_[descriptor].load() : Hope::none;
+  }
+
+  bool give_up(int descriptor) {
+    hopes_[descriptor] = Hope::none;
+    return false;
+  }
 
   bool is_in_run_of_short_reads(int descriptor, uint64_t offset, size_t size) {
     auto& [end, count] = runs_[descriptor % runs_.size()];
@@ -162,7 +191,7 @@ class OfferedReads {
     return syscall(SYS_ioctl, descriptor, kTellOfReads, &news) == 0;
   }
 
-  std::array<std::atomic<bool>, kMostDescriptors> is_hopeful_ = {};
+  std::array<std::atomic<Hope>, kMostDescriptors> hopes_ = {};
   std::atomic<const OfferTable*> table_ = nullptr;
   std::array<std::array<std::atomic<uint64_t>, 3>, ReadNews::kMostHits> hits_ = {};
   std::array<std::array<std::atomic<uint64_t>, 2>, 16> runs_ = {};  // The end of each, and its reads.

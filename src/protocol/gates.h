@@ -44,14 +44,28 @@ enum class Gate : ProtocolVersion {
   fenced_instances = 6,
   // The run group lists failed jobs by the time of their end.
   listed_failures = 6,
+  // A job stores only how its environment differs from an earlier one's.
+  shared_environments = 6,
   // Directory format 5: entries and history say who made each change, and a removed user's name is kept.
   authors = 6,
   // The name groups take cuts, and keep what those show.
   snapshots = 6,
+  // A move of a directory takes no lock, since every mover announces itself.
+  announced_moves = 6,
+  // A group tells a server which of its copies it has dropped, and looks single blobs up for it.
+  dropped_copies = 6,
+  // After a recovery, a group checks all its counts of references in one search, and then trusts the rest.
+  recounts = 6,
+  // One inspection looks for the home entries of many directories.
+  many_homes = 6,
   // A service holds its units on a short lease, which any leader can renew.
   renewed_units = 6,
   // A capability can have a grant, and an entry can store one.
   grants = 6,
+  // Directories can be shows, and names can be reserved.
+  shows = 6,
+  // The name groups keep totals for each directory, and limits for some.
+  totals = 6,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

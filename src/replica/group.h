@@ -111,6 +111,8 @@ struct CommitOptions {
   const Call* answers = nullptr;
   // A lease holder that has already dropped what this command invalidates, and so is not waited for.
   uint64_t changer = 0;
+  // For a command that rests on the leader's memory: it is `busy` unless `Group::term` is still this.
+  std::optional<uint64_t> term = {};
 };
 
 class Group {
@@ -144,6 +146,8 @@ class Group {
 
   // True while this server holds the leader's lease and has applied all earlier terms' entries.
   virtual bool leading() const = 0;
+  // Another number each time that this server leads, and 0 while it does not.
+  virtual uint64_t term() const = 0;
   // The protocol version that the group's next command will have at least, which says what that may hold.
   virtual ProtocolVersion version() const = 0;
   // For a wait that a successor would have to begin again. While the result is kept, this leader puts off

@@ -53,7 +53,7 @@ bool ReplyCache::has_seen(uint64_t hash) {
   return std::exchange(seen_[hash % kSeenRequests], tag) == tag;
 }
 
-const Result<Message>* ReplyCache::find(uint32_t port, Request& request, Instant now) {
+const ReplyCache::Entry* ReplyCache::find(uint32_t port, Request& request, Instant since) {
   const Message& message = request.message;
   if (request.id || !request.pass || !message.bulk.empty() || message.body.size() > kLongestRequest)
     return nullptr;
@@ -65,9 +65,9 @@ const Result<Message>* ReplyCache::find(uint32_t port, Request& request, Instant
 
   const uint64_t hash = hash_of(request_);
   const auto kept = entries_.find(hash);
-  if (kept != entries_.end() && kept->second.request == request_ && kept->second.warrant->holds(now) &&
+  if (kept != entries_.end() && kept->second.request == request_ && kept->second.warrant->holds(since) &&
       (!request.point || request.point->term == kept->second.warrant->term))
-    return &kept->second.reply;
+    return &kept->second;
   if (has_seen(hash) || kept != entries_.end()) {
     request.reuse = Request::Reuse::wanted;
     awaited_[key_of({port, request.reply_handle})] = request_;

@@ -18,14 +18,6 @@ class ReplyCache {
   // `expired` is told when entries have gone with time.
   ReplyCache(Loop& loop, std::function<void()> expired);
 
-  // The reply to exactly this request, from a caller with the same pass; it lasts until the next call of this
-  // class. Otherwise null, and a request that has been seen before is marked as wanting a warrant.
-  const Result<Message>* find(uint32_t port, Request& request, Instant now);
-  // For the first loop's reply to each call that `find` did not answer.
-  void offer(kernel::RelayedCall call, const Result<Message>& reply,
-             std::shared_ptr<const kernel::Warrant> warrant);
-
- private:
   struct Entry {
     size_t bytes() const;
 
@@ -34,6 +26,15 @@ class ReplyCache {
     std::shared_ptr<const kernel::Warrant> warrant;
   };
 
+  // The reply to exactly this request, from a caller with the same pass, if its warrant runs to `since` at
+  // least; it lasts until the next call of this class. Otherwise null, and a request that has been seen
+  // before is marked as wanting a warrant.
+  const Entry* find(uint32_t port, Request& request, Instant since);
+  // For the first loop's reply to each call that `find` did not answer.
+  void offer(kernel::RelayedCall call, const Result<Message>& reply,
+             std::shared_ptr<const kernel::Warrant> warrant);
+
+ private:
   struct Arrival {
     uint64_t hash = 0;
     Instant time;

@@ -17,7 +17,7 @@ Result<std::unique_ptr<Kernel>> open_server_kernel(Loop& loop, Address address, 
   std::unique_ptr<LoopSet> loops = WICK_TRY(make_loops(1 + count));
   std::vector<std::unique_ptr<Socket>> sockets = WICK_TRY(loops->bind(address, steering_for(plan)));
   auto first = open_on(std::move(sockets.front()));
-  first->set_feeder(std::make_unique<Shards>(std::move(loops), sockets, plan, limits, first->clock_check()));
+  first->set_feeder(std::make_unique<Shards>(std::move(loops), sockets, plan, limits, *first));
   return first;
 }
 

@@ -7,6 +7,10 @@ constexpr Duration kCounterLag = 50ms;
 // By then the server has lost its groups. A shard that went on answering pings would keep its clients from
 // looking for the new leaders, and would queue their calls for nothing.
 constexpr Duration kLongestStall = 250ms;
+// A leader that is late with its lease, or with a check of its clock, is probably short of time. All its
+// calls at once would make it later still, so those whose replies are kept wait here for this long.
+constexpr Duration kLongestWait = 150ms;
+constexpr Duration kReviewGap = 1ms;
 
 }  // namespace
 
@@ -19,9 +23,10 @@ Shard::Shard(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& lim
       replies_reused_(loop.counter("kernel_replies_reused_total")),
       post_(std::move(post)),
       flush_(loop, [this] { flush(); }),
+      review_(loop, [this] { review_waiting(); }),
       report_(loop, [this] { report_counters(); }),
       endpoint_(loop, std::move(socket), limits.versions),
-      acceptor_(endpoint_, limits, clock_check, [this](Instant now) { gathering().last_hello = now; }) {
+      acceptor_(endpoint_, limits, clock_check, std::bind_front(&Shard::doubt_clock, this)) {
   acceptor_.set_classifier(std::move(classifier));
   endpoint_.socket().set_receiver(std::bind_front(&Shard::receive, this));
 }
@@ -38,15 +43,50 @@ void Shard::receive(Address from, std::span<uint8_t> datagram) {
 
 const Result<Message>* Shard::answer_or_gather(PortNumber port, Request& request, Instant deadline,
                                                Instant now) {
-  // A call that casts doubt on this machine's clock casts it on the warrants' leases too.
-  if (clock_check_.is_settled(request.clock_level_since)) {
-    if (const Result<Message>* kept = cache_.find(port, request, now)) {
-      ++replies_reused_;
-      return kept;
-    }
+  const ReplyCache::Entry* kept = cache_.find(port, request, now - kLongestWait);
+  if (kept == nullptr) {
+    gathering().calls.push_back({port, deadline, std::move(request)});
+    return nullptr;
   }
-  gathering().calls.push_back({port, deadline, std::move(request)});
+  if (may_repeat(request, *kept->warrant, now)) {
+    ++replies_reused_;
+    return &kept->reply;
+  }
+  if (!clock_check_.is_settled(request.clock_level_since)) doubt_clock(request.clock_level_since);
+  const Instant until = std::min(now, kept->warrant->end()) + kLongestWait;
+  waiting_.push_back({{port, deadline, std::move(request)}, kept->warrant, until});
+  if (!review_.running()) review_.start(now + kReviewGap);
   return nullptr;
+}
+
+// A call that casts doubt on this machine's clock casts it on the warrants' leases too. A stop that is
+// noticed ends the warrants before it settles the doubt, so they are read second.
+bool Shard::may_repeat(const Request& request, const kernel::Warrant& warrant, Instant now) const {
+  return clock_check_.is_settled(request.clock_level_since) && warrant.holds(now);
+}
+
+void Shard::review_waiting() {
+  const Instant now = loop_.now();
+  std::erase_if(waiting_, [&](Waiting& each) {
+    Request& request = each.call.request;
+    if (now < each.until && each.warrant->end() != Instant::min() && !may_repeat(request, *each.warrant, now))
+      return false;
+    const ReplyCache::Entry* kept = cache_.find(each.call.port, request, now);
+    if (kept != nullptr && may_repeat(request, *kept->warrant, now)) {
+      ++replies_reused_;
+      inboxes_[each.call.port]->reply_as_kept(request.reply_handle, kept->reply, now);
+    } else {
+      gathering().calls.push_back(std::move(each.call));
+    }
+    return true;
+  });
+  if (!waiting_.empty()) review_.start(now + kReviewGap);
+  report_soon();
+}
+
+void Shard::doubt_clock(Instant since) {
+  std::optional<Instant>& doubted = gathering().clock_in_doubt;
+  doubted = std::max(doubted.value_or(since), since);
 }
 
 bool Shard::first_loop_has_stalled() const {

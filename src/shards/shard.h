@@ -26,8 +26,8 @@ struct Requests {
   };
 
   std::vector<Call> calls;
-  std::optional<Instant> last_hello;
-  CounterChanges counters;  // The names are kept by the shard's loop.
+  std::optional<Instant> clock_in_doubt;  // Since a hello came then, or a caller's clock leapt.
+  CounterChanges counters;                // The names are kept by the shard's loop.
 };
 
 // What the first loop gathers in one turn for a shard.
@@ -57,13 +57,24 @@ class Shard {
   Shard(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits, kernel::Classifier classifier,
         const kernel::ClockCheck& clock_check, std::function<void(Requests)> post);
 
+  kernel::Endpoint& endpoint() { return endpoint_; }
   void accept(Answers answers);
   // The one call that is made on the first loop: it has received what was posted.
   void on_received() { oldest_unreceived_.store(kNever, std::memory_order_relaxed); }
 
  private:
+  // A call whose reply is kept, but cannot be given until the lease is renewed or the clock is vouched for.
+  struct Waiting {
+    Requests::Call call;
+    std::shared_ptr<const kernel::Warrant> warrant;
+    Instant until;
+  };
+
   void receive(Address from, std::span<uint8_t> datagram);
   const Result<Message>* answer_or_gather(PortNumber port, Request& request, Instant deadline, Instant now);
+  bool may_repeat(const Request& request, const kernel::Warrant& warrant, Instant now) const;
+  void review_waiting();
+  void doubt_clock(Instant since);
   bool first_loop_has_stalled() const;
   Requests& gathering();
   void flush();
@@ -76,9 +87,11 @@ class Shard {
   int64_t& replies_reused_;
   std::function<void(Requests)> post_;
   Requests gathered_;
+  std::vector<Waiting> waiting_;
   std::atomic<Instant> oldest_unreceived_ = kNever;
   std::map<std::string_view, int64_t> reported_;
   Timer flush_;
+  Timer review_;
   Timer report_;
   kernel::Endpoint endpoint_;
   kernel::Acceptor acceptor_;

@@ -49,17 +49,25 @@ void Shards::ShardRelay::flush() {
 }
 
 Shards::Shards(std::unique_ptr<LoopSet> loops, std::span<std::unique_ptr<Socket>> sockets,
-               const ShardPlan& plan, const KernelLimits& limits, kernel::ClockCheck& clock_check)
-    : loops_(std::move(loops)), loop_(loops_->loop(0)), clock_check_(clock_check) {
+               const ShardPlan& plan, const KernelLimits& limits, kernel::SocketKernel& first)
+    : loops_(std::move(loops)), loop_(loops_->loop(0)), clock_check_(first.clock_check()) {
+  const auto way_out = std::make_shared<kernel::SharedLink>(kernel::SharedLink::Way::out);
+  const auto way_in = std::make_shared<kernel::SharedLink>(kernel::SharedLink::Way::in);
+  const auto join_link = [&](kernel::Endpoint& endpoint, size_t index) {
+    endpoint.link_turns().join(way_out, std::bind_front(&LoopSet::post, loops_.get(), index));
+    endpoint.intake_turns().join(way_in, std::bind_front(&LoopSet::post, loops_.get(), index));
+  };
+  join_link(first.endpoint(), 0);
   for (size_t index = 1; index < loops_->size(); ++index) {
     ShardRelay& relay = relays_.emplace_back(*loops_, index);
     relay.shard.emplace(loops_->loop(index), std::move(sockets[index]),
                         share_of(limits, index <= plan.for_bulk ? plan.for_bulk : plan.for_calls),
-                        plan.class_of, clock_check, [this, &relay](Requests requests) {
+                        plan.class_of, clock_check_, [this, &relay](Requests requests) {
                           loops_->post(0, [this, &relay, requests = std::move(requests)]() mutable {
                             accept(relay, std::move(requests));
                           });
                         });
+    join_link(relay.shard->endpoint(), index);
   }
   loop_.counter("kernel_shards") = std::ssize(relays_);
   loops_->start();
@@ -88,7 +96,7 @@ void Shards::share_ranges(const kernel::Inbox& inbox) {
 
 void Shards::accept(ShardRelay& relay, Requests requests) {
   relay.shard->on_received();
-  if (requests.last_hello) clock_check_.begin(*requests.last_hello);
+  if (requests.clock_in_doubt) clock_check_.begin(*requests.clock_in_doubt);
   for (const auto& [name, change] : requests.counters) {
     loop_.counter(name) += change;
     if (!name.ends_with("_total")) gauges_[name] += change;

@@ -17,7 +17,7 @@ class Shards final : public kernel::InboxFeeder {
  public:
   // Takes all of the sockets but the first.
   Shards(std::unique_ptr<LoopSet> loops, std::span<std::unique_ptr<Socket>> sockets, const ShardPlan& plan,
-         const KernelLimits& limits, kernel::ClockCheck& clock_check);
+         const KernelLimits& limits, kernel::SocketKernel& first);
   ~Shards() override;
 
   void serve(std::shared_ptr<kernel::Inbox> inbox) override;

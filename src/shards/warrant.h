@@ -16,7 +16,7 @@ namespace wick::shards {
 // cell only outdate each other's replies.
 class ChangeBoard {
  public:
-  using Cell = uint16_t;
+  using Cell = uint32_t;
 
   static Cell cell_of(uint64_t hash) { return static_cast<Cell>(hash % kCells); }
 
@@ -29,7 +29,8 @@ class ChangeBoard {
   Instant lease_end() const { return lease_end_.load(std::memory_order_acquire); }
 
  private:
-  static constexpr size_t kCells = 16384;
+  // A busy group marks thousands of cells a second, and each ends the replies that share it.
+  static constexpr size_t kCells = 1 << 17;
 
   std::atomic<Instant> lease_end_ = Instant::min();
   std::array<std::atomic<uint64_t>, kCells> marks_{};
@@ -43,13 +44,15 @@ namespace wick::kernel {
 
 // Says that a reply follows from its request and from these cells alone.
 struct Warrant {
-  // `now` must have been read after the request arrived. If the warrant holds, the reply was right then.
-  bool holds(Instant now) const {
+  // `Instant::min()` once it has ended. Otherwise it holds until then, and the leader may yet prolong that.
+  Instant end() const {
     for (const shards::ChangeBoard::Cell cell : cells) {
-      if (board->mark_at(cell) > last_mark) return false;
+      if (board->mark_at(cell) > last_mark) return Instant::min();
     }
-    return now < board->lease_end();
+    return board->lease_end();
   }
+  // `now` must have been read after the request arrived. If the warrant holds, the reply was right then.
+  bool holds(Instant now) const { return now < end(); }
 
   std::shared_ptr<const shards::ChangeBoard> board;
   uint64_t last_mark = 0;  // The board's, before the handler read anything.

@@ -1,8 +1,11 @@
 // What the caches save, and what they may cost others, in calls and virtual time.
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "cache/mount_model.h"
 #include "client/connect/channels.h"
+#include "client/leases/leases.h"
 #include "support/sim_cluster.h"
 #include "wick/service.h"
 
@@ -153,6 +156,37 @@ TEST(Caches, ANewFilesFirstReadIsOneRoundTrip) {
       EXPECT_EQ(must(files.read(saved.file(), 0, saved.size)).view(), fmt::format("frame {}", round));
       EXPECT_LT(cluster.loop().now() - began, 30ms);
     }
+  });
+}
+
+TEST(NameCache, APathThroughSeveralGroupsWaitsOnceAfterIdleness) {
+  SimCluster cluster(1, {.servers = 12});
+  cluster.run([&] {
+    std::map<GroupId, Capability> folders;
+    for (int number = 0; folders.size() < 4; ++number) {
+      ASSERT_LT(number, 100);
+      const Target name = {cluster.login().root, {std::to_string(number)}};
+      const Capability folder = must(Names(cluster.client()).mkdir(name)).capability;
+      folders.emplace(group_of(folder.object), folder);
+    }
+    cluster.world().network().delay = 10ms;
+    cluster.on("w0", [&](Client& client) {
+      MountModel mount(client);
+      Loop& loop = client.session.loop();
+      const auto walk = [&](size_t steps) {
+        loop.sleep_for(2s);
+        const Instant began = loop.now();
+        for (const Capability& folder : folders | std::views::values | std::views::take(steps))
+          must(mount.version(folder, "absent"));
+        return loop.now() - began;
+      };
+      for (int round = 0; round < 4; ++round) walk(4);
+      EXPECT_LT(walk(4), 30ms);
+      walk(1);
+      walk(1);
+      const GroupId unused = folders.rbegin()->first;
+      EXPECT_LT(client.session.leases().ends(unused), loop.now()) << "a wrong guess is not repeated";
+    });
   });
 }
 

@@ -5,6 +5,7 @@
 #include "client/claims/reservation.h"
 #include "client/connect/admin.h"
 #include "client/names/name_calls.h"
+#include "protocol/safety_times.h"
 #include "support/sim_cluster.h"
 #include "wick/files.h"
 
@@ -180,6 +181,66 @@ TEST_F(Reuse, MemoryIsBoundedAndComesBack) {
     EXPECT_LE(bytes(), 16 << 20);
     cluster_.loop().sleep_for(35s);
     EXPECT_EQ(bytes(), 0);
+  });
+}
+
+class ReuseBesideALateLeader : public Reuse {
+ protected:
+  // Repeats a popular read from before `fault` until after it, and gives the longest that one took.
+  Duration read_during(const std::function<void()>& fault) {
+    Loop& loop = cluster_.loop();
+    const uint64_t made = change("a");
+    const auto read = [&] {
+      cluster_.on("w0", [&](Client& client) { EXPECT_EQ(must(version_of(client, hot_, "a")), made); });
+    };
+    make_popular(read);
+    Threads faults(loop);
+    faults.spawn(fault);
+    Duration longest{};
+    while (faults.size() > 0) {
+      const Instant began = loop.now();
+      read();
+      longest = std::max(longest, loop.now() - began);
+    }
+    return longest;
+  }
+
+  // The first loop either refuses a lookup or runs it.
+  int64_t lookups_on_first_loops() {
+    return cluster_.machine("w0").loop().counter("kernel_redirections_total") +
+           cluster_.world().total("directory_lookups_total");
+  }
+};
+
+// The followers still hear the leader, so they elect no other.
+TEST_F(ReuseBesideALateLeader, WaitsOnTheShardForItsLease) {
+  run([&] {
+    std::vector<std::string> followers = {"s0", "s1", "s2"};
+    ASSERT_EQ(std::erase(followers, leader()), 1U);
+    const Duration longest = read_during([&] {
+      const int64_t before = lookups_on_first_loops();
+      cluster_.partition(followers, true);
+      cluster_.loop().sleep_for(kLease + 20ms);
+      EXPECT_EQ(lookups_on_first_loops(), before);
+      cluster_.world().heal();
+    });
+    EXPECT_GT(longest, 15ms);
+  });
+}
+
+// The packet that follows a late one looks as if the server's clock had stood still.
+TEST_F(ReuseBesideALateLeader, WaitsOnTheShardForAWitnessOfItsClock) {
+  run([&] {
+    auto& machine = cluster_.machine(leader());
+    const Duration longest = read_during([&] {
+      const int64_t before = lookups_on_first_loops();
+      machine.pause();
+      cluster_.loop().sleep_for(70ms);
+      machine.resume();
+      cluster_.loop().sleep_for(50ms);
+      EXPECT_EQ(lookups_on_first_loops(), before);
+    });
+    EXPECT_GT(longest, 60ms);
   });
 }
 

@@ -4,6 +4,7 @@
 #include "client/files/content.h"
 #include "client/names/name_check.h"
 #include "directory/name_space.h"
+#include "platform/sim/work_meter.h"
 #include "servers/directory/name_group.h"
 
 namespace wick::test {
@@ -68,6 +69,27 @@ TEST(Check, CountsASoundTree) {
     EXPECT_EQ(std::tie(census.directories, census.files, census.bytes, census.dead_links, census.problems),
               std::make_tuple(3, 1, 5, 1, 0));
   });
+}
+
+TEST(Check, WorksInProportionToTheFoldersThatItCannotReach) {
+  const auto work_for = [](size_t folders) {
+    uint64_t work = 0;
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      const Capability assets = names.make("/library/assets");
+      must(parallel_for(cluster.loop(), folders, 32, [&](size_t number) -> Result<void> {
+        WICK_TRY(names.mkdir({assets, {std::to_string(number)}}));
+        return {};
+      }));
+      must(names.seal(names.at("/library"), names.at("/sealed")));
+      must(names.remove_tree(names.at("/sealed")));
+      must(object::revoke(cluster.client().session.kernel(), assets, cluster.client().deadline()));
+      const uint64_t before = sim::work_done;
+      EXPECT_THAT(problems(cluster), IsEmpty());
+      work = sim::work_done - before;
+    });
+    return work;
+  };
+  EXPECT_LT(work_for(1200), 5 * work_for(300));
 }
 
 TEST(Check, FindsANameWhoseFileIsGoneOrUnclaimed) {

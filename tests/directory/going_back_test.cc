@@ -141,6 +141,55 @@ TEST_P(GoingBack, AFileStaysAsLongAsItsLastName) {
       {.servers = 4, .settings = {.retention = 1s}}, GetParam());
 }
 
+TEST_P(GoingBack, ARecountMissesNoNameThatMovesBehindIt) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& names) {
+        lose_some_changes(cluster, names);
+        std::vector<std::pair<std::string, Capability>> all;
+        for (const auto& each : all_names(names)) all.emplace_back(each);
+        // Every name keeps moving until all groups have recounted.
+        const auto is_over = [&] { return cluster.world().total("files_recounts_total") >= kFolders; };
+        ASSERT_FALSE(is_over());
+        must(parallel_for(cluster.loop(), all.size(), all.size(), [&](size_t index) -> Result<void> {
+          while (!is_over()) {
+            const int64_t before = cluster.world().total("files_searches_total");
+            cluster.loop().sleep_for(2ms);
+            if (cluster.world().total("files_searches_total") == before) continue;
+            const std::string next = new_path();
+            WICK_TRY(names.rename(names.at(std::exchange(all[index].first, next)), names.at(next)));
+          }
+          return {};
+        }));
+        std::map<uint64_t, Capability> kept;
+        for (const auto& [path, file] : all) {
+          if (!kept.try_emplace(file.object, file).second) must(names.unlink(names.at(path)));
+        }
+        cluster.loop().sleep_for(3min);
+        EXPECT_GT(cluster.world().total("files_recounted_total"), 0);
+        for (const auto& [object, file] : kept) EXPECT_OK(names.info(file));
+      },
+      {.servers = 4, .settings = {.retention = 1s}}, GetParam());
+}
+
+TEST(AfterARecount, FilesWithSoundCountsAreFreedWithNoSearch) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    std::vector<Capability> files;
+    files.reserve(kFolders);
+    for (int number = 0; number < kFolders; ++number)
+      files.push_back(must(names.write({names.make(fmt::format("/{}", number)), {"file"}}, "")).capability);
+    for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
+    cluster.recover(cluster.names(Role::server));
+    cluster.loop().sleep_for(30s);
+    const int64_t searches = cluster.world().total("files_searches_total");
+    for (int number = 0; number < kFolders; ++number)
+      must(names.unlink(names.at(fmt::format("/{}/file", number))));
+    must(names.forget(names.at("/"), true));
+    cluster.loop().sleep_for(2min);
+    for (const Capability& file : files) EXPECT_CODE(names.info(file), Code::not_found);
+    EXPECT_EQ(cluster.world().total("files_searches_total"), searches);
+  });
+}
+
 TEST_P(GoingBack, WhateverSurvivesHasAName) {
   with_names(
       [&](SimCluster& cluster, NameSpace& names) {

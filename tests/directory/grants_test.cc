@@ -52,13 +52,6 @@ void with_studio(const std::function<void(Studio&)>& body, const Shape& shape = 
       shape);
 }
 
-int64_t total(SimCluster& cluster, const std::string& counter) {
-  int64_t sum = 0;
-  for (const std::string& name : cluster.names(Role::server))
-    cluster.on(name, [&](Client& client) { sum += client.session.loop().counter(counter); });
-  return sum;
-}
-
 TEST(Grants, ARevocationEndsWhatWasNotedLinkedOrCachedAndSparesWhatWasSaved) {
   with_studio([](Studio& studio) {
     NameSpace& names = studio.guest.names;

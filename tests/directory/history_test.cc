@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/name_space.h"
+#include "platform/sim/work_meter.h"
 
 namespace wick::test {
 namespace {
@@ -14,6 +15,27 @@ constexpr Shape kShortRetention{.settings = {.retention = 10s}};
 bool reclaimed(SimCluster& cluster, NameSpace& names, const Capability& capability) {
   for (int minute = 0; minute < 30 && names.info(capability); ++minute) cluster.loop().sleep_for(1min);
   return failed_with(names.info(capability), Code::not_found);
+}
+
+TEST(History, ForgettingOneNameDoesNotReadTheOthers) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability shot = names.make("/shot");
+    const auto work_to_forget = [&] {
+      for (const char* text : {"old", "new"}) must(names.symlink({shot, {"latest"}}, text));
+      cluster.loop().sleep_for(2min);
+      const int64_t expired = cluster.world().total("directory_records_expired_total");
+      const uint64_t before = sim::work_done;
+      must(names.forget({shot, {"latest"}}));
+      cluster.loop().sleep_for(500ms);
+      EXPECT_GT(cluster.world().total("directory_records_expired_total"), expired);
+      return sim::work_done - before;
+    };
+    const uint64_t alone = work_to_forget();
+    std::vector<NameChange> batch(200, {"", NameChange::Symlink{"x"}});
+    for (int name = 0; NameChange & change : batch) change.name = std::to_string(name++);
+    for (int version = 0; version < 100; ++version) must(names.change(shot, batch));
+    EXPECT_LT(work_to_forget(), 2 * alone);
+  });
 }
 
 TEST(History, ListsAndRestoresEarlierVersions) {

@@ -4,14 +4,18 @@
 // The model knows nothing of grants. It knows only which objects are the owner's: those that were in the
 // tree, and those made in a directory of the owner's. In the end the guest must reach none of those, and must
 // have lost nothing else. tests/planted/grants has bugs that this catches.
+#include <fmt/format.h>
+
 #include <map>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "client/leases/leases.h"
 #include "client/leases/permits.h"
 #include "client/names/custody.h"
 #include "directory/users.h"
+#include "wick/shows.h"
 
 namespace wick::test {
 namespace {
@@ -65,6 +69,18 @@ class Guest {
       }
     }
     return found;
+  }
+
+  // With every capability that it has, at the owner's objects.
+  void destroy_all() {
+    for (const auto* bag : {&directories_, &files_}) {
+      for (const Capability& held : *bag) {
+        if (!owners_.contains(held.object)) continue;
+        EXPECT_FALSE(object::destroy(names_.client().session.kernel(), held, kNever));
+        EXPECT_FALSE(names_.revoke({held}));
+        EXPECT_FALSE(held.allows(kDestroy) || held.allows(kOwn));
+      }
+    }
   }
 
   int links() const { return links_; }
@@ -193,11 +209,94 @@ void run_trial(uint64_t seed, bool is_login) {
       {}, seed);
 }
 
+// The show's name is one that the guest tries, so it also moves, copies and restores its own link.
+struct Studio {
+  Studio(SimCluster& cluster, NameSpace& founder, uint64_t seed, ShowRole role)
+      : member(cluster, "guest"), colleague(cluster, "colleague"), shows(founder.client()) {
+    must(shows.create("a"));
+    top = founder.get("/shows/a").capability;
+    guest.emplace(member.names, seed, fill(founder, top));
+    must(shows.grant("a", "guest", role));
+    must(shows.grant("a", "colleague", ShowRole::lead));
+    for (const char* path : {"/", "/shows", "/shows/a"}) guest->note(member.names.get(path).capability);
+  }
+
+  User member;
+  User colleague;
+  Shows shows;
+  Capability top;
+  std::optional<Guest> guest;
+};
+
+void run_member_trial(uint64_t seed) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& founder) {
+        Studio studio(cluster, founder, seed, seed % 2 == 0 ? ShowRole::artist : ShowRole::lead);
+        Guest& guest = *studio.guest;
+        const std::shared_ptr<void> caching = studio.member.session->leases().expect_use();
+        const Capability colleagues = studio.colleague.names.get("/shows/a").capability;
+        guest.make_calls(kCallsBefore);
+        ASSERT_FALSE(guest.working().empty());
+
+        must(Shows(studio.colleague.client).revoke("a", "guest"));
+        EXPECT_EQ(guest.working().size(), 0);
+        guest.make_calls(kCallsAfter);
+        guest.explore();
+        for (const Capability& leaked : guest.working()) ADD_FAILURE() << leaked.text() << " still works";
+        EXPECT_OK(studio.colleague.names.info(colleagues));
+        EXPECT_OK(studio.member.names.info(studio.member.client.login.root));
+      },
+      {}, seed);
+}
+
+// Each name below the target, through homes, with all that a reader would find there.
+void describe_tree(NameSpace& names, const std::string& path, std::map<std::string, std::string>& found) {
+  const Entry entry = names.get(path);
+  found[path] = fmt::format("{} {} {:o}", entry.capability.object, entry.serial, entry.mode);
+  if (entry.kind == EntryKind::file) found[path] += names.read(names.at(path)).value_or("unreadable");
+  if (!entry.home) return;
+  for (const std::string& name : names.names_in({entry.capability}))
+    describe_tree(names, fmt::format("{}/{}", path, name), found);
+}
+
+// The artist has noted capabilities, and made links and hard links, before anything is reserved.
+void run_reserved_trial(uint64_t seed) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& founder) {
+        Studio studio(cluster, founder, seed, ShowRole::artist);
+        Guest& guest = *studio.guest;
+        guest.make_calls(kCallsBefore / 2);
+        std::map<std::string, std::string> all;
+        describe_tree(founder, "/shows/a", all);
+        all.erase("/shows/a");
+        std::vector<std::string> reserved;
+        std::ranges::sample(all | std::views::keys, std::back_inserter(reserved), 3, std::mt19937_64(seed));
+        ASSERT_FALSE(reserved.empty());
+        NameSpace& lead = studio.colleague.names;
+        for (const std::string& path : reserved) must(Shows(lead.client()).reserve(lead.at(path)));
+        const auto state = [&] {
+          std::map<std::string, std::string> found;
+          for (const std::string& path : reserved) describe_tree(founder, path, found);
+          return found;
+        };
+        const auto before = state();
+
+        guest.make_calls(2 * kCallsBefore);
+        guest.explore();
+        guest.destroy_all();
+        EXPECT_EQ(state(), before);
+        EXPECT_GT(total(cluster, "show_changes_refused_total"), 0);
+      },
+      {}, seed);
+}
+
 class Outliving : public ::testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(, Outliving, ::testing::ValuesIn(seeds(6)));
 
 TEST_P(Outliving, NothingOutlastsAShare) { run_trial(GetParam(), false); }
 TEST_P(Outliving, NothingOutlastsALogin) { run_trial(GetParam(), true); }
+TEST_P(Outliving, NothingOutlastsAMembership) { run_member_trial(GetParam()); }
+TEST_P(Outliving, NoArtistChangesWhatIsReserved) { run_reserved_trial(GetParam()); }
 
 }  // namespace
 }  // namespace wick::test

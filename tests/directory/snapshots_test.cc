@@ -155,6 +155,25 @@ TEST(Snapshots, WaitForARenameThatIsHalfMade) {
   });
 }
 
+TEST(Snapshots, OnASlowClusterOnlyTheFirstHasRoundsThatFail) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    names.make("/show");
+    cluster.world().network().delay = 40ms;
+    bool is_over = false;
+    Threads saving(cluster.loop());
+    saving.spawn([&] {
+      while (!is_over) must(names.put("/show/scene", "x"));
+    });
+    must(Snapshots(names.client()).create(names.at("/show"), "first"));
+    const int64_t failed = cluster.world().total("snapshot_rounds_failed_total");
+    EXPECT_GT(failed, 0);
+    for (const char* name : {"second", "third", "fourth"})
+      must(Snapshots(names.client()).create(names.at("/show"), name));
+    EXPECT_EQ(cluster.world().total("snapshot_rounds_failed_total"), failed);
+    is_over = true;
+  });
+}
+
 // As if its pause had run out, or its leader had changed.
 TEST(Snapshots, AGroupConfirmsACutOnlyIfItHasStoodStill) {
   with_names([](SimCluster& cluster, NameSpace& names) {

@@ -75,7 +75,7 @@ TEST(Stalls, MovesIntoADeepTreeDoNotHoldUpOthers) {
   });
 }
 
-TEST(Stalls, AThousandUnrelatedMovesOfDirectoriesAllGetTheirTurn) {
+TEST(Stalls, AThousandUnrelatedMovesOfDirectoriesDoNotWaitForEachOther) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     constexpr size_t kMovers = 1000;
     const auto path = [](size_t mover, const std::string& rest) {
@@ -99,8 +99,8 @@ TEST(Stalls, AThousandUnrelatedMovesOfDirectoriesAllGetTheirTurn) {
       }
       return Result<void>();
     }));
-    // Nobody waits for as long as two moves of everybody take.
-    EXPECT_LT(slowest, (loop.now() - began) * 2 / std::ssize(takes));
+    EXPECT_LT(slowest, 250ms);
+    EXPECT_LT(loop.now() - began, 1s);
   });
 }
 

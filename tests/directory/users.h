@@ -7,12 +7,21 @@
 
 namespace wick::test {
 
+// Over all the servers.
+inline int64_t total(SimCluster& cluster, const std::string& counter) {
+  int64_t sum = 0;
+  for (const std::string& name : cluster.names(Role::server))
+    cluster.on(name, [&](Client& client) { sum += client.session.loop().counter(counter); });
+  return sum;
+}
+
 struct User {
   User(SimCluster& cluster, const std::string& user)
       : name(user),
         home(NameSpace(cluster.client()).make("/users/" + user)),
         passes(must(must(Admin::of(cluster.client()))
-                        .add_account(user, {ObjectKind::file_pass, ObjectKind::run_pass}))),
+                        .add_account(user, {ObjectKind::file_pass, ObjectKind::run_pass},
+                                     root_at({.capability = home, .kind = EntryKind::directory})))),
         session(must(Session::open(cluster.loop(), cluster.address(), {.pass = passes.at(0)}))),
         client{*session, {new_root(cluster), passes.at(0), passes.at(1)}},
         names(client) {}

@@ -99,28 +99,30 @@ TEST_P(PeersOnAnySeed, AFewReadersWhoOverlapAtAColdHolderLoseOnlyAFewRoundTrips)
 }
 
 TEST_P(PeersOnAnySeed, ATileFromAPeerTakesOneRoundTrip) {
-  SimCluster cluster(GetParam(), {.workstations = 2});
-  cluster.run([&] {
-    const Saved saved = save(cluster.client(), 1, 2 * kSize);
-    cluster.world().network().delay = 5ms;
-    const auto time_for_tiles = [&](const std::string& reader) {
-      const Instant started = cluster.loop().now();
-      cluster.on(reader, [&](Client& client) {
-        for (size_t tile = 1; tile < 100; ++tile) {
-          const size_t offset = tile * 37 % 100 * 160'000;
-          EXPECT_TRUE(must(Files(client).read(saved.file, offset, 9000)).view() ==
-                      saved.data.substr(offset, 9000));
-        }
-      });
-      return (cluster.loop().now() - started) / 10ms;
-    };
-    const int64_t from_holders = time_for_tiles("w0");
-    // The holders are told by then.
-    cluster.loop().sleep_for(300ms);
-    const int64_t served = cluster.world().total("file_bytes_served_total");
-    EXPECT_LT(time_for_tiles("w1"), from_holders + 10);
-    EXPECT_LT(cluster.world().total("file_bytes_served_total") - served, served / 20);
-  });
+  // The holders are told within 100 ms, so a reader who starts sooner gets the last few tiles from them.
+  for (const auto& [gap, holders_part] : {std::pair(0ms, 10), {110ms, 20}}) {
+    SimCluster cluster(GetParam(), {.workstations = 2});
+    cluster.run([&] {
+      const Saved saved = save(cluster.client(), 1, 2 * kSize);
+      cluster.world().network().delay = 5ms;
+      const auto time_for_tiles = [&](const std::string& reader) {
+        const Instant started = cluster.loop().now();
+        cluster.on(reader, [&](Client& client) {
+          for (size_t tile = 1; tile < 100; ++tile) {
+            const size_t offset = tile * 37 % 100 * 160'000;
+            EXPECT_TRUE(must(Files(client).read(saved.file, offset, 9000)).view() ==
+                        saved.data.substr(offset, 9000));
+          }
+        });
+        return (cluster.loop().now() - started) / 10ms;
+      };
+      const int64_t from_holders = time_for_tiles("w0");
+      cluster.loop().sleep_for(gap);
+      const int64_t served = cluster.world().total("file_bytes_served_total");
+      EXPECT_LT(time_for_tiles("w1"), from_holders + 10);
+      EXPECT_LT(cluster.world().total("file_bytes_served_total") - served, served / holders_part);
+    });
+  }
 }
 
 TEST_P(PeersOnAnySeed, ThePoolKeepsAFileThatFitsNoSingleCache) {

@@ -96,7 +96,8 @@ TEST_F(PathSizes, ThatKeepChangingUnderManyCallsSpoilNone) {
     Threads callers(loop);
     for (int caller = 0; caller < 8; ++caller) {
       callers.spawn([&] {
-        for (int call = 0; call < 600; ++call)
+        // How soon the path has narrowed three times is chance.
+        for (int call = 0; call < 600 || (call < 3000 && shrinks() <= 2); ++call)
           EXPECT_LT(echo(1, loop.random_below(2000 << loop.random_below(8))), 200ms);
       });
     }

@@ -46,6 +46,7 @@ class RawPeer {
       if (!frames.empty()) add_frame(frames.size()).bytes(frames);
       flush();
     }
+    ProtocolVersion version() const override { return built_versions().newest; }
     void on_packet(const kernel::Timestamps& /*packet*/) override {}
     void on_frame(const kernel::Frame& /*frame*/) override {}
   };

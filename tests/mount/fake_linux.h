@@ -9,6 +9,7 @@
 #include <map>
 
 #include "mount/files/handles.h"
+#include "mount/prefetch/index_feeder.h"
 
 namespace wick::test {
 
@@ -44,6 +45,10 @@ class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
   // These do to the files what an exclusive lock does, but exclude nobody.
   Result<void> lock(int descriptor);
   Result<void> unlock(int descriptor);
+
+  // What wick-desk.so would answer by itself: the size, -1 for an absent name, or nothing. It never blocks,
+  // and may be called while the machine is paused.
+  std::optional<int64_t> ask_index(const std::string& name);
 
   // Answers the process's request early, as a fatal signal does, unless the mount has chosen to see it
   // through.
@@ -131,7 +136,16 @@ class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
   mount::ClaimedDirectories claimed_;
   mount::ClaimedNames claimed_names_;
   mount::Committer committer_;
-  mount::Sink sink_;
+  mount::IndexFeeder index_;
+  std::shared_ptr<void> mapped_index_;  // Null until a program has asked for it.
+  size_t index_page_ = 0;
+  struct Sink : mount::Sink {
+    explicit Sink(mount::IndexFeeder& index) : index(index) {}
+    void will_change(mount::Inode& file) override { index.will_change(file); }
+
+    mount::IndexFeeder& index;
+  } sink_{index_};
+  size_t in_progress_ = 0;  // Of the requests.
   mount::ReadsInHand reads_{loop_};
   std::map<uint64_t, NodeRef> nodes_;
   std::map<int, Descriptor> descriptors_;

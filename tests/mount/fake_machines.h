@@ -21,6 +21,9 @@ class FakeMachines {
     FakeLinux& linux_there = *booted_->at(machine);
     linux_there.run([&] { program(linux_there); });
   }
+  // For what takes no call, and so needs no running machine.
+  FakeLinux& linux_of(size_t machine) { return *booted_->at(machine); }
+  SimCluster& cluster() { return cluster_; }
   void crash(size_t machine) {
     cluster_.restart(name_of(machine));
     boot(machine);

@@ -23,7 +23,7 @@ import faults_storage  # noqa: F401
 import judge
 from crew import KINDS, LONG_KINDS
 from endings import going_back, rekey
-from evidence import keep_noting, note_differences
+from evidence import keep_noting, keep_the_state, note_differences
 from faults import FAULTS, LONG_FAULTS, Fault, firewall
 from ground import Ground
 from judge_levels import THIRDS
@@ -145,6 +145,7 @@ def main() -> int:
         run(ground, options)
     except (RuntimeError, subprocess.TimeoutExpired) as error:
         ground.log.note("stuck", said=str(error))
+        keep_the_state(ground)
     return judge.main([folder])
 
 

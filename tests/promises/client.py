@@ -21,6 +21,7 @@ import load_names
 import load_objects
 import load_reading
 import load_sharing
+import load_shows
 import load_snapshots
 import load_steering
 import load_users
@@ -106,6 +107,8 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "tenants": lambda: load_users.tenants(log, node),
         "custody": lambda: load_users.custody(log, Python(node), Python(other_node)),
         "authors": lambda: load_authors.authors(log, node, other_node),
+        "quotas": lambda: load_shows.quotas(log, Python(node)),
+        "shows": lambda: load_shows.shows(log, Python(node), other_node),
         "snapshots": lambda: load_snapshots.snapshots(log, Python(node), Python(other_node)),
         "seats": lambda: load_steering.seats(log, Python(node)),
         "counter": lambda: load_steering.counter(log, Python(node)),

@@ -9,6 +9,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import load_backups
 import load_locks
 from record import Recorder
 from system import HERE, shell, wait_until
@@ -18,7 +19,7 @@ KINDS = ["python", "python", "mount", "mount", "readers", "command", "pool", "fi
          "sharing", "crowd", "batches", "tree", "tree", "spawn", "spawn-ledger", "heirs", "edits", "race",
          "turns", "turns", "pool-turns", "pool-turns", "rows", "pool-rows", "deaths", "pool-deaths", "steps",
          "steps", "shuffles", "outputs", "leavers", "tenants", "custody", "seats", "counter", "dependants",
-         "bursts", "shared-steps", "shared-shuffles", "authors", "snapshots"]
+         "bursts", "shared-steps", "shared-shuffles", "authors", "snapshots", "shows", "quotas"]
 LONG_KINDS = ["archive", "tiles", "toolchains", "desk", "desk", "habits"]  # The long check adds these.
 SERVICES = ["red", "blue"]
 TREE = ["0", "1", "2", "3"]
@@ -74,5 +75,6 @@ class Crew:
         shell("wick", "get", "-r", "/tree", tree := self.folder / "tree")
         self.log.note("tree", made=TREE, found=sorted(path.name for path in tree.rglob("*")))
         load_locks.inspect(self.log, self.folder / "locks-at-last")
+        load_backups.inspect(self.log, self.folder / "backups")
         fsck = subprocess.run(["wick", "fsck", "--read", "/"], capture_output=True, text=True)
         self.log.note("fsck", status=fsck.returncode, said=(fsck.stdout + fsck.stderr)[-2000:])

@@ -32,6 +32,13 @@ def note_differences(ground: Ground) -> None:
                 ground.log.note("differed", node=log.parent.name, said=line)
 
 
+def keep_the_state(ground: Ground) -> None:
+    """The disks end with the run, so one that is stuck saves what the nodes say of themselves."""
+    for name, words in (("status", []), ("counters", ["--counters"])):
+        with contextlib.suppress(RuntimeError):
+            (ground.folder / f"{name}.json").write_text(ground.wick("status", "--json", *words))
+
+
 def keep_noting(ground: Ground) -> None:
     before: dict[int, float] = {}
     while True:

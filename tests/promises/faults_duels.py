@@ -4,6 +4,8 @@ import contextlib
 import fcntl
 import os
 import random
+import subprocess
+import sys
 import threading
 import uuid
 from collections.abc import Iterator
@@ -15,6 +17,7 @@ from faults import firewall, long_fault
 from ground import Ground
 from judge_duels import ANSWERS
 from record import Recorder
+from system import prove
 
 DUELS = 12
 NAMES = ["f", "g"]
@@ -96,25 +99,40 @@ class Duel:
                 event["value"] = command.get(f"{self.folder}/{name}")[0].decode()
 
 
-@long_fault()
-def duels(ground: Ground) -> Iterator[object]:
+def fight(folder: Path, cut: str, other: str, rule: str) -> None:
+    """Says when the challenges are over, and mends the network at the end of its input."""
     def mount(node: str) -> Mount:
-        return Mount(node, ground.folder / f"desk.{uuid.uuid4().hex}")
+        return Mount(node, folder / f"desk.{uuid.uuid4().hex}")
 
-    log, mended = Recorder(ground.folder, f"duels.{uuid.uuid4().hex}"), threading.Event()
-    cut, other = random.sample(ground.workstations, 2)
+    log, mended = Recorder(folder, f"duels.{uuid.uuid4().hex}"), threading.Event()
     log.note("client", nodes=[cut, other])
     all_duels, mounts = [Duel(log) for _ in range(DUELS)], [mount(cut) for _ in range(DUELS)]
-    lost, address = random.choice(["daddr", "daddr", "saddr"]), ground.nodes[cut]["address"].partition(":")[0]
-    ground.cut.add(cut)
     with (contextlib.closing(mount(other)) as locks, contextlib.closing(mount(other)) as rival,
           ThreadPoolExecutor(2 * DUELS) as threads):
         held = threads.map(lambda duel, own: duel.hold(own, mended), all_duels, mounts)
         for duel in all_duels:
             duel.has_begun.wait()
-        with firewall(f"ip {lost} {address} drop"):
+        with firewall(rule):
             list(threads.map(lambda duel: duel.challenge(locks, rival), all_duels))
             mended.set()
-            yield lost, cut
+            print(flush=True)
+            sys.stdin.read()
         list(held)
         list(threads.map(lambda duel: duel.look(Command(other)), all_duels))
+
+
+@long_fault()
+def duels(ground: Ground) -> Iterator[object]:
+    """They have a process of their own, since a lost lock fences all the descendants of its holder."""
+    cut, other = random.sample(ground.workstations, 2)
+    lost, address = random.choice(["daddr", "daddr", "saddr"]), ground.nodes[cut]["address"].partition(":")[0]
+    ground.cut.add(cut)
+    with subprocess.Popen([sys.executable, __file__, ground.folder, cut, other, f"ip {lost} {address} drop"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as fighter:
+        prove(fighter.stdout and fighter.stdout.readline(), "the duels' cut")
+        yield lost, cut
+    prove(fighter.returncode == 0, "the duels")
+
+
+if __name__ == "__main__":
+    fight(Path(sys.argv[1]), *sys.argv[2:])

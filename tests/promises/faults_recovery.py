@@ -25,8 +25,12 @@ def resume_jobs(ground: Ground) -> None:
     """A recovery that may have lost changes pauses the queue's jobs, and tells the operator to do this."""
     with wick.connect(dir=ground.dir) as admin:
         for job in admin.jobs(unfinished=True, all=True):
-            if job.status().paused:
-                job.resume()
+            try:
+                if job.status().paused:
+                    job.resume()
+            except wick.Error as error:
+                if error.code != "not_found":  # A client may have destroyed it since the listing.
+                    raise
 
 
 def remove_replica(ground: Ground, name: str) -> None:

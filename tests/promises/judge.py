@@ -12,7 +12,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from clocks import merged
-from judge_administration import authors, membership, snapshots, steering, users
+from judge_administration import (authors, backups, changes, membership, quotas, shows, snapshots, steering,
+                                  users)
 from judge_duels import duels
 from judge_failures import excuses, peaks, unnoticed
 from judge_levels import levels, table
@@ -27,14 +28,15 @@ MOST_SHOWN = 12  # Of each rule's breaches.
 LATE_SECONDS = 3  # For a busy machine to wake a caller whose time is up.
 LAST_CALLS = ["get", "read", "guard", "job_left", "call", "locker", "inserter", "stepper", "declarer", "dier",
               "shuffler", "leaver", "tenant", "custody", "count", "dependants", "burster", "tiler",
-              "toolchain", "desk", "authors", "snapshot"]
+              "toolchain", "desk", "authors", "snapshot", "show", "quota"]
 MANY_CALLS = ["mount", "pool", "spawn", "bursts", "habits"]  # Each of their steps has its own timeout.
 ANY_CALL = {"ok", *FAILURES}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
         "duel": {"not_found", "exists", "stale", f"errno {errno.EPERM}"},
         "put": {"version_conflict", "exists"}, "stale_condition": {"version_conflict"},
         "crossing": {"cross_grant"},
-        **dict.fromkeys(["forbidden", "shut_out"], {"denied", "bad_capability", "not_found"}),
+        **dict.fromkeys(["forbidden", "shut_out", "overreach"],
+                        {"denied", "bad_capability", "not_found"}),
         "claim": {"exists", "stale"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
         "move_directory": {"not_found", "invalid"},
         "segment": {"not_found"}, "free": {"not_found"},
@@ -206,7 +208,7 @@ def survival(events: list[Event]) -> Iterator[str]:
 RULES: list[Rule] = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, locks, steps,
                      shuffles, drafts, users, steering, membership, unnoticed, excuses, peaks, survival,
                      levels, copies, disks, readers, desks, duels, upgrades, fleets, rekeying, recovery,
-                     authors, snapshots, exercised]
+                     authors, changes, snapshots, backups, shows, quotas, exercised]
 
 
 def listed(tally: Counter[str]) -> str:

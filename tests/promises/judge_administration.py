@@ -28,6 +28,18 @@ def users(events: list[Event]) -> Iterator[str]:
                 if job.get("bytes"))
 
 
+def shows(events: list[Event]) -> Iterator[str]:
+    yield from (f"a member did what their role does not allow: {call}" for call in only(events, "overreach")
+                if call["outcome"] == "ok")
+    yield from (f"a reserved file has changed: {look}" for look in only(events, "show")
+                if look.get("intact") is False)
+
+
+def quotas(events: list[Event]) -> Iterator[str]:
+    yield from (f"a quota cost a file, or refused another tree: {look}" for look in only(events, "quota")
+                if look.get("intact") is False or look.get("neighbour_refused"))
+
+
 def is_author(shown: list[Any], expected: list[Any]) -> bool:
     """An account shows as its number while the locate group is away, and a distant desk as its address."""
     user, node, job = (str(each) for each in shown)
@@ -45,6 +57,15 @@ def authors(events: list[Event]) -> Iterator[str]:
             yield f"the history lacks a change: {look}"
 
 
+def changes(events: list[Event]) -> Iterator[str]:
+    for look in (look for look in only(events, "authors") if "heard" in look):
+        done = iter(look["done"])
+        if not all(change in done for change in look["heard"]):
+            yield f"a change was listed that was not made, or out of order: {look}"
+        elif look["heard_after"] < SURELY_KEPT_SECONDS and look["heard"] != look["done"]:
+            yield f"a change was not listed: {look}"
+
+
 def tree_after(changes: int) -> dict[str, str]:
     """What the first changes of load_snapshots.py leave."""
     hero = changes + changes % 2
@@ -56,6 +77,12 @@ def snapshots(events: list[Event]) -> Iterator[str]:
     for look in (look for look in only(events, "snapshot") if "shown" in look):
         if look["shown"] not in map(tree_after, range(look["earliest"], look["latest"] + 1)):
             yield f"a snapshot shows no instant of its call: {look}"
+
+
+def backups(events: list[Event]) -> Iterator[str]:
+    for look in only(events, "backup"):
+        if look["failures"] or not look["live"] or look["restored"] != look["live"]:
+            yield f"a backup failed, or did not give back what the cluster had: {look}"
 
 
 def steering(events: list[Event]) -> Iterator[str]:

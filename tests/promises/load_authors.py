@@ -25,6 +25,7 @@ def authors(log: Recorder, node: str, other_node: str) -> Steps:
         path, aside = f"{folder}/scene", f"{folder}/scene1"
         artist, chief = [name, node, None], [ADMIN, other_node, None]
         user.mkdir(folder)
+        started = now()
         user.save(path, b"first")
         began = now()
         job = user.submit(["sh", "-c", "echo second > scene"], cwd=folder)
@@ -42,6 +43,11 @@ def authors(log: Recorder, node: str, other_node: str) -> Steps:
         shown = [[past.ending, who(past), who(past.ended_by)] for past in user.history(path, all=True)]
         event.update(expected=[["replaced", artist, task], ["moved", task, chief], last], shown=shown,
                      seconds=now() - began)
+        heard = [[each.action, each.path.removeprefix(folder), each.by.user] for each in user.changes(folder)]
+        saved = ["saved", "/scene", name]
+        done = [saved, saved, ["moved_out", "/scene", ADMIN], ["moved_in", "/scene1", ADMIN], saved,
+                [last[0], "/scene", ADMIN]]
+        event.update(heard=heard, heard_after=now() - started, done=done)
 
     while True:
         with log.call("authors") as event:

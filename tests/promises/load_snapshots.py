@@ -1,6 +1,5 @@
 """A client that takes a snapshot of a tree while it moves and saves files there, and later reads it."""
 
-import contextlib
 import threading
 import uuid
 
@@ -54,11 +53,21 @@ def snapshots(log: Recorder, writer: Python, reader: Python) -> Steps:
         writer.forget(folder, recursive=True)
         event.update(shown=picture(f"{folder}/.snapshots/then"), earliest=earliest, latest=latest)
 
+    def tidy(folder: str, may_come_late: bool) -> None:
+        """If the snapshot is in the way, it is the failure to remove that which needs an excuse."""
+        refusal = None
+        try:
+            writer.remove_snapshot(folder, "then")
+        except Failed as failure:
+            refusal = failure if may_come_late or failure.args[0] != "not_found" else None
+        try:
+            writer.remove_tree(folder)
+        except Failed as failure:
+            raise refusal if refusal and "has snapshots" in failure.args[1] else failure
+
     while True:
         with log.call("snapshot") as event:
             take_one(folder := f"/{uuid.uuid4().hex}", event)
         with log.call("tidy"):
-            with contextlib.suppress(Failed):
-                writer.remove_snapshot(folder, "then")
-            writer.remove_tree(folder)
+            tidy(folder, may_come_late=event["outcome"] == "unknown")
         yield 60

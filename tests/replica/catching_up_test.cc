@@ -66,6 +66,81 @@ TEST(CatchingUp, SoDoesOneWhoseCopyTakesOverSixMinutes) {
   EXPECT_TRUE(caught_up);
 }
 
+class Absence : public testing::Test {
+ protected:
+  static constexpr GroupId kGroup = kFirstNameGroup;
+  static constexpr uint64_t kArchived = 2 << 20;
+  static constexpr int kChangeBytes = 4000;
+
+  void add(Rig::Client& client, int count) {
+    for (added_ += count; count > 0; --count) must(client.add(kGroup, kChangeBytes));
+  }
+
+  // It is the preferred leader, so in the end it serves what it has.
+  void expect_all_served(Rig::Client& client, ServerId away) {
+    ASSERT_TRUE(rig_.await_settled());
+    ASSERT_EQ(rig_.leader(kGroup), away);
+    EXPECT_EQ(must(client.list(kGroup)).ids_size(), added_);
+  }
+
+  Rig rig_{1, {.log_file_bytes = 1 << 20, .kept_log_bytes = 256 << 10, .archived_log_bytes = kArchived}};
+  int added_ = 0;
+};
+
+TEST_F(Absence, AServerCopiesOnlyWhatItMissed) {
+  rig_.run(3, [&](Rig::Client& client) {
+    add(client, 3000);
+    for (int times = 1; times <= 3; ++times) {
+      const ServerId away = rig_.leader(kGroup);
+      rig_.lose_power(away);
+      add(client, 400);
+      const int64_t before = rig_.world().total("kernel_bytes_sent_total");
+      rig_.start(away);
+      ASSERT_TRUE(rig_.await([&] { return rig_.total("logs_replayed") == times; }));
+      EXPECT_LT(rig_.world().total("kernel_bytes_sent_total") - before, 2 * 400 * kChangeBytes);
+      expect_all_served(client, away);
+    }
+    EXPECT_EQ(rig_.total("snapshots_installed"), 0);
+  });
+}
+
+TEST_F(Absence, FollowersKeepItToo) {
+  rig_.run(5, [&](Rig::Client& client) {
+    const ServerId away = rig_.leader(kGroup);
+    rig_.kill(away);
+    add(client, 200);
+    const ServerId next = rig_.leader(kGroup);
+    rig_.kill(next);
+    add(client, 200);
+    rig_.start(away);
+    ASSERT_TRUE(rig_.await([&] { return rig_.total("logs_replayed") == 1; }));
+    rig_.start(next);
+    ASSERT_TRUE(rig_.await_settled());
+    EXPECT_EQ(must(client.list(kGroup)).ids_size(), added_);
+    EXPECT_EQ(rig_.total("logs_replayed"), 2);
+    EXPECT_EQ(rig_.total("snapshots_installed"), 0);
+  });
+}
+
+TEST_F(Absence, ALongOneEndsInASnapshotAndTheNextDoesNot) {
+  rig_.run(3, [&](Rig::Client& client) {
+    const ServerId away = rig_.leader(kGroup);
+    rig_.kill(away);
+    add(client, 3 * kArchived / kChangeBytes);
+    EXPECT_EQ(rig_.total("archives_given_up"), 2);
+    rig_.start(away);
+    expect_all_served(client, away);
+    EXPECT_EQ(rig_.total("snapshots_installed"), 1);
+
+    rig_.kill(away);
+    add(client, 200);
+    rig_.start(away);
+    expect_all_served(client, away);
+    EXPECT_EQ(rig_.total("snapshots_installed"), 1);
+    EXPECT_EQ(rig_.total("logs_replayed"), 1);
+  });
+}
+
 TEST(CatchingUp, AMemberThatNeverDoesSoCannotStopTheWriters) {
   constexpr uint64_t kUsual = 32 << 20;
   constexpr size_t kChange = 64 << 10;

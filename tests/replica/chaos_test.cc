@@ -20,6 +20,7 @@ constexpr int kFaults = 16;
 // Small, so that logs turn, snapshots are needed and replies expire within a few seconds.
 constexpr ReplicaLimits kSmall{.log_file_bytes = 32 << 10,
                                .kept_log_bytes = 8 << 10,
+                               .archived_log_bytes = 24 << 10,
                                .cache_bytes = 512,
                                .reply_lifetime = 3s,
                                .replies = 64};
@@ -131,10 +132,11 @@ uint64_t run_seed(uint64_t seed, Tallies& tallies, bool grown = false) {
 
 TEST(Chaos, NoCallIsLostRepeatedOrStale) {
   Tallies tallies;
-  for (const char* event : {"appends_overtaken", "appends_resent", "calls_forgotten", "damaged_logs",
-                            "damaged_stores", "earlier_life_discounted", "groups_dropped", "hand_overs",
-                            "log_turns", "logs_fetched", "logs_truncated", "member_changes", "quorum_lost",
-                            "recoveries_behind", "replies_repeated", "snapshots_installed"}) {
+  for (const char* event :
+       {"appends_overtaken", "appends_resent", "calls_forgotten", "damaged_logs", "damaged_stores",
+        "earlier_life_discounted", "groups_dropped", "hand_overs", "log_turns", "logs_fetched",
+        "logs_replayed", "archives_given_up", "logs_truncated", "member_changes", "quorum_lost",
+        "recoveries_behind", "replies_repeated", "snapshots_installed"}) {
     tallies[event] = 0;
   }
   const std::vector<uint64_t> chosen = seeds(15);

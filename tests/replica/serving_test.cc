@@ -134,6 +134,25 @@ TEST(Leaders, OneThatWakesAfterItsSuccessorAnswersNoRead) {
   });
 }
 
+TEST(Leaders, OneThatLeadsAgainLogsNothingThatRestsOnItsEarlierTerm) {
+  Rig rig;
+  rig.run(3, [&](Rig::Client& client) {
+    const ServerId leader = rig.leader(kGroup);
+    Group& group = rig.node(leader).replicas->group(kGroup);
+    const uint64_t earlier = group.term();
+    rig.machine(leader).pause();
+    EXPECT_EQ(must(client.add(kGroup)), 1);
+    rig.machine(leader).resume();
+    ASSERT_TRUE(rig.await_settled());
+    rig.machine(leader).start([&] {
+      EXPECT_CODE(group.change<Count>(MachineId::directory, Addition(), {.term = earlier}), Code::busy);
+      EXPECT_OK(group.change<Count>(MachineId::directory, Addition(), {.term = group.term()}));
+    });
+    rig.loop().sleep_for(2s);
+    EXPECT_EQ(must(client.get(kGroup)), 2);
+  });
+}
+
 TEST(Leaders, OneThatKeepsStallingIsNotGivenItsGroupBackUntilItIsWell) {
   Rig rig;
   rig.run(5, [&](Rig::Client&) {

@@ -180,6 +180,19 @@ TEST(Queue, SimilarJobsReturnToAWarmProcessorUnlessAnotherIsIdler) {
   });
 }
 
+TEST(Queue, AJobGoesWhereOneHasJustEndedHoweverManyHaveStartedSince) {
+  Studio::test({.processors = 48, .slots = 1}, [](Studio& studio) {
+    int started = 0;
+    const Command command =
+        studio.command([&](Execution& run) { return run.exit_after(++started % 41 == 1 ? 5s : 1h); });
+    const Capability first = must(studio.jobs().submit(command));
+    studio.sleep(1s);
+    EXPECT_OK(studio.jobs().submit(command, {.frames = "1-40"}));
+    const std::string node = must(studio.jobs().wait(first)).node;
+    EXPECT_EQ(must(studio.jobs().wait(must(studio.jobs().submit(command)))).node, node);
+  });
+}
+
 TEST(Queue, WorkSpreadsOverMachinesBeforeItSharesOne) {
   Studio::test({.processors = 12, .processors_per_machine = 4}, [](Studio& studio) {
     const auto running_on_each = [&] {

@@ -37,5 +37,25 @@ TEST(Warmth, ForgetsTheProcessorsThatRanItLongestAgo) {
   EXPECT_THAT(processors, Not(Contains(1)));
 }
 
+TEST(Warmth, RemembersWhereALongTaskHasEndedAndWhetherItWaitedForBytes) {
+  Warmth warmth;
+  const uint64_t job = job_of(1, "render");
+  for (uint64_t processor = 1; processor < 100; ++processor) warmth.note(job, processor);
+  proto::Ending ending;
+  ending.set_cause(proto::Ending::EXITED);
+  warmth.note_ending(job, 1, ending);
+  EXPECT_THAT(warmth.processors_that_ran(job), Contains(1));
+  EXPECT_FALSE(warmth.is_hungry(job));
+
+  proto::Ending slow = ending;
+  for (const uint64_t us : {0, 5'000'000}) slow.mutable_waits()->add_total_us(us);
+  warmth.note_ending(job, 2, slow);
+  warmth.note_ending(job, 3, ending);
+  EXPECT_TRUE(warmth.is_hungry(job));
+  EXPECT_FALSE(warmth.is_hungry(job_of(2, "render")));
+  for (int count = 0; count < 100; ++count) warmth.note_ending(job, 3, ending);
+  EXPECT_FALSE(warmth.is_hungry(job));
+}
+
 }  // namespace
 }  // namespace wick::run

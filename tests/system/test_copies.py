@@ -9,13 +9,13 @@ from mounts import Mount, MountTest, shell
 
 
 class Copies(MountTest):
-    def syncs_and_renames(self, *words):
+    def syncs_and_renames(self, *words, wrapper=()):
         """In order, each with its last path."""
         top = self.cluster.scratch.resolve()
-        trace = ["strace", "-fyqo", top / "trace", "-e", "trace=fsync,rename,renameat,renameat2"]
-        subprocess.run([*trace, WICK, *words], cwd=top, check=True,
+        trace = ["strace", "-fyqo", top / "trace", "-e", "trace=fsync,syncfs,rename,renameat,renameat2"]
+        subprocess.run([*trace, *wrapper, WICK, *words], cwd=top, check=True,
                        env={**self.cluster.env, "ASAN_OPTIONS": "detect_leaks=0"})
-        calls = re.findall(r'(fsync|rename)\w*\(.*["<]([^ "<>]+)[">]', (top / "trace").read_text())
+        calls = re.findall(r'(fsync|syncfs|rename)\w*\(.*["<]([^ "<>]+)[">]', (top / "trace").read_text())
         return [f"{call} {re.sub('.wick-[0-9a-f]{16}', 'new', os.path.relpath(top / path, top))}"
                 for call, path in calls]
 
@@ -27,6 +27,17 @@ class Copies(MountTest):
                          ["fsync .", "fsync tree/d/new", "rename tree/d/f", "fsync tree/d", "fsync tree"])
         self.assertEqual(self.syncs_and_renames("export", self.name, "tree/all.tar"),
                          ["fsync tree/all.tar", "fsync tree"])
+
+    @known_bug("a get does not sync a name in a folder that it may not read")
+    def test_so_is_its_name_in_a_folder_that_may_not_be_read(self):
+        (self.a / "f").write_text("x")
+        inbox = self.cluster.scratch / "inbox"
+        inbox.mkdir(mode=0o300)
+        self.addCleanup(inbox.chmod, 0o700)
+        unprivileged = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+        calls = self.syncs_and_renames("get", f"{self.name}/f", "inbox/f", wrapper=unprivileged)
+        self.assertEqual(calls[:2], ["fsync inbox/new", "rename inbox/f"])
+        self.assertIn("sync", calls[-1])
 
     def test_a_backup_keeps_hard_links(self):
         shell("mkdir -p shot/sub; cd shot; echo x > a; ln a b; ln a sub/c; cp a copy; ln -s a s; ln -P s t",

@@ -25,8 +25,8 @@ for _ in range(3):
 class GivenPages(ClusterTest):
     shape = {"processors": 1}
 
-    def save(self, path):
-        data = random.Random(path).randbytes(SIZE + 5)
+    def save(self, path, size=SIZE):
+        data = random.Random(path).randbytes(size + 5)
         wick.connect(dir=str(self.cluster.dir)).save(path, data)
         return data
 
@@ -39,13 +39,19 @@ class GivenPages(ClusterTest):
         self.assertGreater(self.cluster.figures()["p0"].get("prefetch_chunks_given_total", 0), 0)
 
     def test_pages_that_come_late_undo_no_write_or_truncation(self):
-        self.cluster.run("mkdir", "/late")
-        edited, cut = bytearray(self.save("/late/edited")), self.save("/late/cut")
+        self.edit_while_pages_come("/late", SIZE)
+
+    def test_nor_do_those_of_files_of_one_chunk(self):
+        self.edit_while_pages_come("/small", 200_000)
+
+    def edit_while_pages_come(self, folder, size):
+        self.cluster.run("mkdir", folder)
+        edited, cut = bytearray(self.save(f"{folder}/edited", size)), self.save(f"{folder}/cut", size)
         for at in range(0, len(edited), 256 << 10):
             edited[at:at + 4096] = bytes(4096)
         self.cluster.run("fault", "net", "--delay", "40ms")
         self.addCleanup(self.cluster.run, "fault", "heal")
-        said = self.cluster.text("run", "--cwd", "/late", "--", "/usr/bin/python3", "-Sc", EDITOR,
+        said = self.cluster.text("run", "--cwd", folder, "--", "/usr/bin/python3", "-Sc", EDITOR,
                                  "edited", "cut")
         self.assertEqual(said.split(), [hashlib.sha256(edited + cut[:10]).hexdigest()] * 3)
-        self.assertEqual(self.cluster.run("cat", "/late/edited").stdout, edited)
+        self.assertEqual(self.cluster.run("cat", f"{folder}/edited").stdout, edited)

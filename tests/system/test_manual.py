@@ -53,6 +53,9 @@ class Manual(ClusterTest):
         python = f'python3() {{ "{sys.executable}" "$@"; }}\n'
         self.follow(self.new_cluster(), "bash", "-exc", python + blocks("getting-started.md", "sh"))
 
+    def test_your_first_show(self) -> None:
+        self.follow(self.new_cluster(), "bash", "-exc", blocks("first-show.md", "sh"))
+
     def test_the_python_client(self) -> None:
         self.follow(self.new_cluster().up(processors=1), sys.executable, "-c", blocks("python.md", "python"))
 

@@ -100,6 +100,13 @@ class PathsTest(MountTest):
         self.assertEqual(said.split(), ["old"] * 4 + ["Stale"] * 4)
         self.assertEqual(os.listdir(self.b / "old"), ["grade"])
 
+    def test_nor_to_a_parent_that_it_was_given_after_it_had_been_entered(self):
+        shell("mkdir -p first/shot/in second third; echo old > second/grade", self.a)
+        said = shell('''mv "$2/first/shot" "$2/second"; cat ../../grade; mv "$1/second/shot" "$1/third"
+                        (! LC_ALL=C cat ../../grade 2>&1) | grep -o Stale''',
+                     self.a / "first/shot/in", self.b, self.a)
+        self.assertEqual(said.split(), ["old", "Stale"])
+
     @known_bug("after another machine moves a directory, `..` inside it does not lead to the new parent")
     def test_dots_lead_to_the_new_parent_of_a_directory_that_was_moved_elsewhere(self):
         shell("mkdir -p old/shot new; echo old > old/grade; echo new > new/grade", self.a)

@@ -103,6 +103,22 @@ class MoveIn(ClusterTest):
         checks = {check["check"]: check for check in self.cluster.json("doctor", status=None)}
         self.assertRegex(checks["processor"]["detail"], "^p0 answers at")
 
+    def test_the_doctor_finds_a_table_of_neighbours_that_is_too_small(self):
+        def finding(limit, entries, overflows):
+            staging = f"""cd /proc/sys/net/ipv4/neigh && mount -t tmpfs none . && mkdir $PWD/default &&
+                echo {limit} > $PWD/default/gc_thresh3 && mount -t tmpfs none /proc/$$/net &&
+                mkdir /proc/$$/net/stat &&
+                printf 'entries table_fulls\\n%08x %08x\\n%08x 00000000\\n' {entries} {overflows} {entries} \\
+                > /proc/$$/net/stat/arp_cache && exec "$@" """
+            wrapper = ["unshare", "--user", "--map-root-user", "--mount", "--net", "sh", "-c", staging, "-"]
+            with self.new_cluster().start("doctor", wrapper=wrapper, stdout=subprocess.PIPE) as doctor:
+                return doctor.communicate()[0].decode()
+
+        self.assertRegex(finding(1024, 300, 0), "ok +neighbours +Linux knows 300 machines")
+        self.assertRegex(finding(1024, 800, 0), "FAIL neighbours .*nearly used up.*gc_thresh3=16384")
+        self.assertRegex(finding(1024, 300, 5), "FAIL neighbours .*too few")
+        self.assertRegex(finding(16384, 1100, 5), "ok +neighbours")
+
     def test_deep_nesting_in_a_login_is_refused(self):
         login = self.cluster.scratch / "deep.toml"
         dotted = ".".join(["a"] * 200_000)

@@ -81,3 +81,18 @@ class OutputTurns(OutputTest):
         self.end(task)
         shell("printf %s- $1 > list || :", self.a, text)
         self.assertIn("new", (self.b / "list").read_text())
+
+    @known_bug("only the mount that has read the old version refuses to undo the new one")
+    def test_nor_can_whoever_saves_it_from_another_machine_or_with_no_mount(self):
+        saves = {"another machine": lambda text: shell("printf %s- $1 > list || :", self.b, text),
+                 "no mount": lambda text: self.cluster.run("put", "-", f"{self.name}/list", status=None,
+                                                           input=f"{text}-".encode())}
+        undone = []
+        for way, save in saves.items():
+            self.clear(OLD)
+            task = self.start("printf new > list; touch stamp", "--output=list")
+            text = shell("cat list", self.a)
+            self.end(task)
+            save(text)
+            undone += [way] * (self.cluster.text("cat", f"{self.name}/list") != "new")
+        self.assertEqual(undone, [])

@@ -59,6 +59,16 @@ class Promises(unittest.TestCase):
         self.caught(judge.calls, "ran 0 times", {**call, "id": "never"})
         self.caught(judge.calls, "outlived", {**call, "end": call["end"] + 60})
 
+    def test_the_judge_catches_a_missing_or_misplaced_change(self) -> None:
+        look = {**self.good("authors")[0], "heard_after": 1}
+        self.caught(judge.changes, "was not listed", {**look, "heard": look["done"][1:]})
+        self.caught(judge.changes, "out of order", {**look, "heard": look["done"][::-1]})
+
+    def test_the_judge_catches_a_backup_that_differs(self) -> None:
+        (look,) = self.good("backup")
+        self.caught(judge.backups, "did not give back", {**look, "restored": "other"})
+        self.caught(judge.backups, "a backup failed", {**look, "failures": ["verify"]})
+
     def test_the_judge_catches_a_snapshot_of_no_instant(self) -> None:
         look = self.good("snapshot")[0]
         self.caught(judge.snapshots, "no instant", {**look, "shown": {**look["shown"], "0/hero0": "hero"}})

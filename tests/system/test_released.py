@@ -232,6 +232,7 @@ class Released(ClusterTest):
         # The protocol is raised only once every server has been heard.
         cluster.run("recover", "s0", "s1", "--yes", "--timeout", "2m")
         self.assertIn("finish the upgrade", cluster.error("snapshot", "create", "/users", "early"))
+        self.assertIn("finish the upgrade", cluster.error("changes", "/users"))
         self.assertIn("there is no", cluster.error("ls", "/users/.snapshots"))
         cluster.run("export", "/mounted")
         cluster.run("up")

@@ -7,8 +7,8 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import BUILD, ClusterTest, eventually
-from mounts import Mount
+from cluster import BUILD, ClusterTest, eventually, known_bug
+from mounts import Mount, MountTest, shell
 from test_gateway import PYTHON, WithPython
 
 import wick
@@ -86,6 +86,21 @@ print(service.capability(), flush=True)
 service.serve(handle)
 """
 
+# Operation 1 waits for a job, which saves once there is a file `go`.
+SUBMIT = """
+import wick
+w = wick.connect()
+def handle(object, rights, op, payload):
+    if op == 1:
+        job = w.submit(["sh", "-c", "until [ -e go ]; do sleep 0.05; done; printf old > state"], ".")
+        print("held", flush=True)
+        job.wait()
+    return b"old"
+service = wick.Service(w, "key")
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
 
 class OnAWorkstation(ClusterTest):
     def change_late(self, *command, pauses=False):
@@ -140,6 +155,49 @@ class OnAWorkstation(ClusterTest):
         threads.submit(service.serve, lambda *_: self.cluster.run("put", "-", "/sound", input=b"1").stdout)
         w.call(service.capability(), 1)
         self.assertEqual(w.read("/sound"), b"1")
+
+
+class WithALoginOfItsOwn(MountTest):
+    shape = {"processors": 1, "workstations": 2}
+
+    def setUp(self):
+        super().setUp()
+        self.w = self.enterContext(wick.connect(self.cluster.dir, timeout=120))
+        self.threads = self.enterContext(ThreadPoolExecutor())
+
+    def hold(self, program, folder):
+        """Starts the service, and returns its capability and a call whose handler is running."""
+        old = self.enterContext(subprocess.Popen([sys.executable, "-Bc", program], cwd=folder, text=True,
+                                                 env=self.cluster.env, stdout=subprocess.PIPE))
+        self.addCleanup(old.kill)
+        service = old.stdout.readline().strip()
+        held = self.threads.submit(self.w.call, service, 1)
+        self.assertEqual(old.stdout.readline(), "held\n")
+        return service, held
+
+    @known_bug("a handler that has lost its lock still answers")
+    def test_a_handler_that_has_lost_its_lock_gives_no_answer(self):
+        (self.b / "turn").touch()
+        mount, folder = self.new_mount("w0")
+        service, held = self.hold(LOCK, folder)
+        mount.process.send_signal(signal.SIGSTOP)
+        try:
+            shell("flock turn true", self.b)
+        finally:
+            mount.process.send_signal(signal.SIGCONT)
+        self.w.call(service, 2)
+        self.assertIsInstance(held.exception(), wick.OutcomeUnknown)
+
+    @known_bug("a job that a replaced instance has submitted is not fenced")
+    def test_a_replaced_handlers_job_changes_nothing(self):
+        service, held = self.hold(SUBMIT, self.a)
+        new = wick.Service(self.enterContext(wick.connect(self.cluster.dir)), self.b / "key")
+        self.addCleanup(new.stop)
+        self.threads.submit(new.serve, lambda *call: self.w.save(f"{self.name}/state", b"new") and b"new")
+        eventually(lambda: self.w.call(service, 2) == b"new")
+        (self.b / "go").mkdir()
+        self.assertEqual(held.result(), b"old")
+        self.assertEqual(self.w.read(f"{self.name}/state"), b"new")
 
 
 class UnderALock(WithPython):

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 import unittest
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
@@ -74,6 +75,24 @@ class RestoredFolders(ClusterTest):
         forget_memory(cluster)
         cluster.run("up")
         self.assertEqual(cluster.text("ls", "/"), "kept")
+
+    @known_bug("where no new stamp can be made, a new mode makes the data pass for a copy")
+    def test_nor_do_new_modes_on_a_full_file_system(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("down")
+        stamps = [cluster.data(name) / "replica/original.stamp" for name in FOUNDERS]
+        # A folder in the next stamp's place refuses it, as a full file system does.
+        for stamp in stamps:
+            stamp.with_suffix(".next").unlink(missing_ok=True)
+            stamp.with_suffix(".next").mkdir()
+        cluster.run("up")
+        for stamp in stamps:
+            eventually(lambda stamp=stamp: (status := stamp.stat()).st_mtime > status.st_ctime)
+        cluster.run("down")
+        eventually(lambda: all(stamp.stat().st_mtime + 0.1 < time.time() for stamp in stamps))
+        subprocess.run(["chmod", "-R", "u+r", cluster.dir], check=True)
+        forget_memory(cluster)
+        cluster.run("up", "--timeout", 5)
 
     @unittest.skipUnless(os.geteuid() == 0, "it traces the servers")
     def test_nor_does_a_kill_while_the_data_is_being_stamped(self) -> None:

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import unittest
 
+from cluster import known_bug
 from mounts import MountTest, failing_with, shell
 
 LOOK = """import os, sys
@@ -85,6 +86,11 @@ class SealedNames(MountTest):
         with failing_with(self, errno.EACCES):
             os.listdir(self.file.parent)
         os.close(os.open(".", os.O_RDONLY, dir_fd=deep))
+
+    @known_bug("Linux keeps the names below a revoked inner directory")
+    def test_nor_does_stat_see_through_one(self):
+        self.revoke("kit/lib")
+        self.assertFalse(os.path.lexists(self.file))
 
     def test_a_process_in_the_top_sees_its_removal(self):
         top = self.inside("kit")

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import ClusterTest, eventually
 
 import wick
 
@@ -188,7 +188,6 @@ class Handlers(ClusterTest):
         self.assertEqual(self.w.history("/erased"), [])
         self.assertRaises(wick.Error, self.w.read, file)
 
-    @known_bug("a request to destroy carries no fence, and this login cannot ask first")
     def test_nor_does_a_fenced_one_whose_root_is_read_only(self) -> None:
         login = Path(self.cluster.text("user", "add", "reader"))
         root = tomllib.loads(login.read_text())["root"]

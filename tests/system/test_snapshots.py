@@ -5,7 +5,7 @@ import errno
 import os
 import time
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 
 import wick
@@ -102,6 +102,62 @@ class Snapshots(MountTest):
         for too_early in ("3 days ago", "72h"):
             self.assertIn("not go back", self.cluster.error("restore", "-r", "--at", too_early, self.name))
         self.cluster.run("restore", "-r", "--at", "$(touch x)", self.name, status=2)
+
+    def grow(self, log):
+        log.write("line\n")
+        log.flush()
+        os.fsync(log.fileno())
+
+    def test_it_lacks_a_file_that_a_mount_has_made_since(self):
+        before, then = self.listing(self.b), time.time()
+        (self.a / "later").write_text("new")
+        with open(self.a / "log", "a") as log:
+            self.grow(log)
+            self.grow(log)
+        self.cluster.run("restore", "-r", "--at", f"@{then}", self.name)
+        self.assertEqual(self.listing(self.b), before)
+
+    def test_it_leaves_a_log_that_has_grown_since_and_says_so(self):
+        with open(self.a / "log", "a") as log:
+            self.grow(log)
+            then = time.time()
+            self.grow(log)
+            self.grow(log)
+        (self.a / "log").chmod(0o600)
+        said = self.cluster.run("restore", "-r", "--at", f"@{then}", self.name, status=1).stderr
+        self.assertIn(b"log that has grown", said)
+        self.assertEqual((self.b / "log").read_text(), "line\n" * 3)
+
+    def removed_from_show(self, show):
+        """Gives a folder that was reserved, below one that has been removed, and an artist's login."""
+        published = f"/shows/{show}/assets/published"
+        artist = {"WICK_LOGIN": self.cluster.text("user", "add", f"{show}-artist")}
+        self.cluster.run("show", "create", show)
+        self.cluster.run("show", "grant", show, f"{show}-artist", "--role", "artist")
+        self.cluster.run("mkdir", "-p", f"{published}/hero")
+        self.cluster.run("put", "-", f"{published}/hero/f", input=b"final")
+        self.cluster.run("show", "reserve", published)
+        self.cluster.run("snapshot", "create", f"/shows/{show}", "before")
+        self.cluster.run("rm", "-r", f"/shows/{show}/assets")
+        return published, artist
+
+    def test_a_reserved_folder_is_still_so_when_it_comes_back(self):
+        for show, bring_back in (("moth", ("restore", "-r", "/shows/moth/assets")),
+                                 ("wasp", ("snapshot", "rollback", "/shows/wasp", "before"))):
+            published, artist = self.removed_from_show(show)
+            self.cluster.run(*bring_back)
+            for name in ("new", "hero/f"):
+                self.cluster.error("put", "-", f"{published}/{name}", env=artist)
+            self.cluster.error("mv", f"/shows/{show}/assets", f"/shows/{show}/aside", env=artist)
+            self.cluster.run("put", "-", f"/shows/{show}/assets/draft", env=artist)
+            self.assertEqual(self.cluster.text("cat", f"{published}/hero/f", env=artist), "final")
+
+    @known_bug("a rollback makes a folder that has left the history anew, and does not reserve it")
+    def test_so_is_one_that_has_left_the_history(self):
+        published, artist = self.removed_from_show("flea")
+        self.cluster.run("forget", "-r", "/shows/flea")
+        self.cluster.run("snapshot", "rollback", "/shows/flea", "before")
+        self.cluster.error("put", "-", f"{published}/new", env=artist)
 
     def test_a_schedule(self):
         self.assertIsNone(self.cluster.json("snapshot", "schedule", self.name))

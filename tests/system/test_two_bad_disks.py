@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
-from old_disks import HOLDERS, forget_memory, progress, roll_back
+from old_disks import HOLDERS, forget_memory, progress, replace, roll_back
 
 
 class TwoBadDisks(ClusterTest):
@@ -137,6 +137,22 @@ class TwoBadDisks(ClusterTest):
         cluster = self.give_back_data_that_some_groups_went_on_without()
         cluster.run("recover", "s0", "s1", "s2", "s3", "--yes")
         self.assertEqual(cluster.text("cat", "/file"), "kept")
+
+    @known_bug("a server that started on an old disk counts as old until it restarts")
+    def test_a_recovery_warns_of_no_loss_once_old_disks_have_caught_up(self) -> None:
+        cluster = self.new_cluster().up()
+        for name in HOLDERS:
+            cluster.run("node", "stop", name)
+            shutil.copytree(cluster.data(name), cluster.root / name)
+            cluster.run("node", "start", name)
+            cluster.run("status", "--wait")
+            cluster.run("mkdir", f"/after-{name}")
+            cluster.run("node", "stop", name)
+            replace(cluster.data(name), cluster.root / name)
+            cluster.run("node", "start", name)
+            cluster.run("status", "--wait")
+        said = cluster.run("recover", "s0", "s1", "s2", status=None)
+        self.assertNotIn("may be lost", (said.stdout + said.stderr).decode())
 
     def test_a_command_tells_that_two_whole_machines_have_gone_back(self) -> None:
         cluster = self.put_back_two_snapshots("", reboot=True)

@@ -81,8 +81,32 @@ Result<NameCall> renames(const Client& client, const NameTree& tree, size_t numb
       });
 }
 
-constexpr NameWork kWorks[] = {
-    {"lookups", lookups}, {"changes", changes}, {"links", links}, {"renames", renames}};
+// A folder with a subfolder, back and forth between two parents.
+Result<NameCall> moves_between(const Client& client, const Target& first, const Target& second) {
+  Names names(client);
+  const Target from{WICK_TRY(names.mkdir_with_parents(first)).capability, {"take"}};
+  const Target to{WICK_TRY(names.mkdir_with_parents(second)).capability, {"take"}};
+  const uint64_t object = WICK_TRY(names.mkdir(from)).capability.object;
+  WICK_TRY(names.mkdir(from.child("frames")));
+  return NameCall([&client, from = from, to = to, object]() mutable -> Result<void> {
+    const Entry moved = WICK_TRY(Names(client).rename(from, to, {.if_version = 0}));
+    std::swap(from, to);
+    return require(moved.capability.object == object);
+  });
+}
+
+// Within a shot, as a job publishes its results.
+Result<NameCall> publishes(const Client& client, const NameTree& tree, size_t number) {
+  const Target shot = fresh_name(client, tree, number);
+  return moves_between(client, shot.child("work"), shot.child("done"));
+}
+
+Result<NameCall> moves(const Client& client, const NameTree& tree, size_t number) {
+  return moves_between(client, fresh_name(client, tree, number), fresh_name(client, tree, number + 1));
+}
+
+constexpr NameWork kWorks[] = {{"lookups", lookups}, {"changes", changes},     {"links", links},
+                               {"renames", renames}, {"publishes", publishes}, {"moves", moves}};
 
 }  // namespace
 

@@ -146,7 +146,7 @@ void check_options(const Command& command, Options& options) {
   if (options.works.empty()) options.works = {"lookups", "changes"};
   for (const std::string& name : options.works) {
     if (std::ranges::find(name_works(), name, &NameWork::name) == name_works().end()) {
-      command.wrong_usage("--work must be lookups, changes, links or renames");
+      command.wrong_usage("--work must be lookups, changes, links, renames, publishes or moves");
     }
   }
   if (options.names < 1 || options.names > 1'000'000'000)
@@ -164,7 +164,8 @@ Result<void> bench_names_command(Command& command) {
   Options options;
   command.option(
       "--work", options.works,
-      "lookups (uncached) and changes (conditional) by default; also links and renames (across groups)");
+      "lookups (uncached) and changes (conditional) by default; also links and renames (across groups), "
+      "and of folders, publishes (within a shot) and moves (across groups)");
   command.option("--names", options.names, "how many names the lookups choose among");
   command.option("--files", options.files, "how many of those are small files; the rest are symlinks");
   command.option("--clients", options.clients, "how many calls are in progress at once");

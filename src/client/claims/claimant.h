@@ -82,6 +82,9 @@ class Claimant {
 
   // Called before another is refused a name that this party has reserved, if it is set. It may block.
   std::function<void(const Capability& directory, const std::string& name)> on_name_wanted;
+  // For a job: by each grant that it has in common with a show's other members, that of its own user. A
+  // change under the first is refused once the second has ended.
+  std::map<GrantId, GrantId> memberships;
 
  private:
   friend class LockWatch;

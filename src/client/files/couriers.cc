@@ -19,13 +19,16 @@ constexpr Duration kCountersPeriod = 100ms;
 // The half of a courier that lives on its own loop. The node's locator finds ports for it.
 class FarKernel final : public Resolver, public kernel::ServerList {
  public:
-  FarKernel(LoopSet& loops, Crossing& home, Session& session, std::unique_ptr<Kernel> kernel)
+  FarKernel(LoopSet& loops, Crossing& home, Session& session, std::map<Port, Instant>& turns,
+            std::unique_ptr<Kernel> kernel)
       : loops_(loops),
         home_(home),
         locator_(session.locator()),
         home_loop_(session.loop()),
+        turns_(turns),
         kernel_(std::move(kernel)),
-        counters_timer_(kernel_->loop(), [this] { report_counters(); }) {
+        counters_timer_(kernel_->loop(), [this] { report_counters(); }),
+        turns_timer_(kernel_->loop(), [this] { report_turns(); }) {
     kernel_->set_resolver(this);
   }
 
@@ -40,6 +43,7 @@ class FarKernel final : public Resolver, public kernel::ServerList {
       passes_.erase(shown);
       report_counters_soon();
     });
+    if (!request.bulk.empty()) report_turns_soon();
     return kernel_->trans(capability, operation, std::move(request), options);
   }
 
@@ -84,14 +88,30 @@ class FarKernel final : public Resolver, public kernel::ServerList {
     });
   }
 
+  void report_turns_soon() {
+    if (!turns_timer_.running()) turns_timer_.start(kernel_->loop().now() + kCountersPeriod);
+  }
+
+  void report_turns() {
+    for (auto call = passes_.begin(); call != passes_.end(); call = passes_.upper_bound(call->first)) {
+      report_turns_soon();
+      const Instant until = kernel::Ranges::of(*kernel_)->takes_turns_until(call->first);
+      if (until < kernel_->loop().now()) continue;
+      loops_.post(
+          0, [&turns = turns_, port = call->first, until] { turns[port] = std::max(turns[port], until); });
+    }
+  }
+
   LoopSet& loops_;
   Crossing& home_;
-  Locator& locator_;  // This and the next are for use on the node's loop.
+  Locator& locator_;  // This and the next two are for use on the node's loop.
   Loop& home_loop_;
+  std::map<Port, Instant>& turns_;
   std::multimap<Port, std::optional<Capability>> passes_;  // For each call in progress.
   std::vector<Address> servers_;
   std::unique_ptr<Kernel> kernel_;
   Timer counters_timer_;
+  Timer turns_timer_;
 };
 
 }  // namespace
@@ -99,13 +119,14 @@ class FarKernel final : public Resolver, public kernel::ServerList {
 // Passes calls and hints to the courier's loop. Everything else goes to the node's own kernel.
 class Couriers::Courier final : public Kernel {
  public:
-  Courier(Session& session, LoopSet& loops, size_t index, std::unique_ptr<Kernel> kernel)
+  Courier(Session& session, LoopSet& loops, size_t index, std::map<Port, Instant>& turns,
+          std::unique_ptr<Kernel> kernel)
       : session_(session),
         loops_(loops),
         index_(index),
         out_(loops, 0, index),
         home_(loops, index, 0),
-        far_(std::in_place, loops, home_, session, std::move(kernel)) {}
+        far_(std::in_place, loops, home_, session, turns, std::move(kernel)) {}
 
   Result<Message> trans(const Capability& capability, Operation operation, Message request,
                         const CallOptions& options) override {
@@ -176,6 +197,13 @@ Kernel& Couriers::kernel_for(size_t lane, size_t bytes, size_t expected) {
   return *couriers_[lane % count_];
 }
 
+Instant Couriers::takes_turns_until(const Port& port) {
+  kernel::Ranges* own = kernel::Ranges::of(session_.kernel());
+  const auto told = turns_.find(port);
+  return std::max(own != nullptr ? own->takes_turns_until(port) : Instant::min(),
+                  told != turns_.end() ? told->second : Instant::min());
+}
+
 Result<Couriers::Hashed> Couriers::read_range(const kernel::RangeRequest& request,
                                               std::optional<Address> address) {
   if (count_ == 0 || (!loops_ && !start())) return fail(Code::unavailable);
@@ -189,7 +217,7 @@ Result<void> Couriers::start() {
   std::vector<std::unique_ptr<Courier>> couriers;
   for (size_t index = 1; index <= count_; ++index) {
     auto kernel = WICK_TRY(Kernel::open(loops->loop(index), {session_.kernel().address().ip, 0}));
-    couriers.push_back(std::make_unique<Courier>(session_, *loops, index, std::move(kernel)));
+    couriers.push_back(std::make_unique<Courier>(session_, *loops, index, turns_, std::move(kernel)));
   }
   loops_ = std::move(loops);
   couriers_ = std::move(couriers);

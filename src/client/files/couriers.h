@@ -4,6 +4,7 @@
 // See journal/cold-bytes.md.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -26,6 +27,9 @@ class Couriers {
   // channels.
   Kernel& kernel_for(size_t lane, size_t bytes, size_t expected);
 
+  // As in `Ranges`, for the node's own kernel and the couriers.
+  Instant takes_turns_until(const Port& port);
+
   struct Hashed {
     kernel::RangeBytes answer;
     Bytes leaf_hashes;  // Of its bulk.
@@ -42,6 +46,7 @@ class Couriers {
   Session& session_;
   size_t count_ = 0;
   size_t ranges_read_ = 0;
+  std::map<Port, Instant> turns_;  // What the couriers last told of servers' ports.
   LoopSet::Maker make_loops_;
   std::unique_ptr<LoopSet> loops_;
   std::vector<std::unique_ptr<Courier>> couriers_;

@@ -1,6 +1,7 @@
 #include "client/files/fetcher.h"
 
 #include "client/files/leaf_hashes.h"
+#include "client/files/tracker.h"
 
 namespace wick::files {
 namespace {
@@ -9,9 +10,9 @@ constexpr uint64_t kLeastStripedSize = 8 << 20;
 constexpr size_t kMaxMovedFiles = 4096;
 // This size covers every node of a hash tree, for which all the chunks below it wait.
 constexpr size_t kShortRead = kFanOut * sizeof(Hash);
-
-// The first of the leaves, and those that follow it with no gap.
-Leaves first_run(Leaves leaves) { return leaves & ~(leaves + (leaves & -leaves)); }
+// The second holder is asked too once it could have answered so many times over.
+constexpr int kTimesOfTheOtherHolder = 4;
+constexpr Duration kLeastWaitForAPart = 50ms;
 
 }  // namespace
 
@@ -43,7 +44,8 @@ Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher&
       storage_(session.kernel()),
       ranges_(session.kernel(), couriers),
       pool_(session.options().serve_peers
-                ? std::make_unique<Pool>(session, chunks, holders, couriers, ranges_)
+                ? std::make_unique<Pool>(session, chunks, holders, couriers, ranges_,
+                                         std::bind_front(&Fetcher::hash_at, this))
                 : nullptr),
       background_(loop_) {}
 
@@ -237,11 +239,28 @@ Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool ma
             .silence = Race::Silence::probed};
   // When many nodes read one file, every read is slow, and asking both holders would only double the load.
   if (pool_ && pool_->in_crowd()) race.patience = race.limit = pool_->patience_in_crowd();
+  const bool is_timed = pool_ && pool_->runs_frames() && (wanted.is_part() || wanted.position.level > 0);
+  if (is_timed) put_faster_first(race);
   if (may_ask_catalogue) race.candidates.push_back(Candidate::last_resort());
   return holders_.race(race, [&](const Candidate& candidate) {
-    return candidate.kind == Candidate::Kind::holder ? from_holder(wanted, candidate)
-                                                     : from_new_places(wanted, places);
+    if (candidate.kind != Candidate::Kind::holder) return from_new_places(wanted, places);
+    if (!is_timed) return from_holder(wanted, candidate);
+    const auto timed = times_.time(candidate.server);
+    return from_holder(wanted, candidate);
   });
+}
+
+// Only the usual first holder has the chunk in memory, so it keeps its place unless it is much slower.
+void Fetcher::put_faster_first(Race& race) {
+  if (race.candidates.size() < 2) return;
+  const auto expected = [&](const Candidate& holder) {
+    const kernel::LinkQueue queue = ranges_.queue_at(holder.port);
+    return std::max({times_.expected(holder.server), times_.usual(),
+                     loop_.now() < queue.until ? queue.wait : Duration()});
+  };
+  if (expected(race.candidates[0]) > 2 * expected(race.candidates[1]))
+    std::swap(race.candidates[0], race.candidates[1]);
+  race.first_limit = std::max(kLeastWaitForAPart, kTimesOfTheOtherHolder * expected(race.candidates[1]));
 }
 
 // Neighbouring lanes have different couriers, and a holder has channels to few.
@@ -288,6 +307,9 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
   wanted.proof.trust(reply.leaf_digest());
   if (reply.has_queue()) holders_.note_queue(holder.port);
   const bool refers = wanted.request.has_offer() && !reply.advice().peers().empty();
+  // Another holder's map would pass for the tracker's, and say that no peer has the tracker's chunks.
+  if (reply.has_advice() && holder.server != tracker_of(wanted.file, wanted.position.index))
+    reply.mutable_advice()->clear_map();
   if (refers || wanted.advice.peers().empty()) wanted.advice = std::move(*reply.mutable_advice());
   if (refers) {
     holders_.learn_round_trip(loop_.now() - started);

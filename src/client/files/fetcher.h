@@ -9,6 +9,7 @@
 #include "client/files/couriers.h"
 #include "client/files/extent.h"
 #include "client/files/hasher.h"
+#include "client/files/holder_times.h"
 #include "client/files/holders.h"
 #include "client/files/open_file.h"
 #include "client/files/pool.h"
@@ -53,6 +54,7 @@ class Fetcher {
   Result<bool> is_right(Wanted& wanted, const Pool::Sent& sent);
   Result<Hash> hash_above(const Wanted& wanted, Position position);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
+  void put_faster_first(Race& race);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
   Result<void> by_range(Wanted& wanted, const Candidate& holder);
   Result<void> accept_from(const Candidate& holder, Wanted& wanted, const Pool::Sent& sent);
@@ -72,6 +74,7 @@ class Fetcher {
   Couriers& couriers_;
   proto::StorageStub storage_;
   PartRanges ranges_;
+  HolderTimes times_{loop_};
   std::unordered_map<uint64_t, Places> moved_;  // By object: where the catalogue last said the copies are.
   std::unordered_map<uint64_t, std::shared_ptr<std::optional<Places>>> questions_;  // Open ones, by object.
   Signal question_ended_{loop_};

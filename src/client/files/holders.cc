@@ -2,8 +2,10 @@
 
 #include <deque>
 
+#include "client/files/file_cache.h"
 #include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
+#include "kernel/ranges/ranges.h"
 #include "protocol/file.wick.h"
 #include "protocol/retry.h"
 
@@ -24,6 +26,7 @@ constexpr int kRoundTripsForAProbe = 3;
 constexpr Duration kLeastRoundTrip = 2ms;
 constexpr Duration kQueueBelievedFor = 250ms;
 constexpr Duration kLongestQueue = 5s;
+constexpr int kSlowestBesideAWinner = 4;
 constexpr Duration kShunTime = 10s;
 constexpr size_t kMaxRemembered = 4096;
 
@@ -106,6 +109,17 @@ class Holders::Running {
     }
   }
 
+  // When one server's link is full the others' mostly are too, and more copies would only slow every save. So
+  // one that hands out turns is waited for, unless another has been far quicker.
+  Instant excused_until(const Runner& runner) {
+    const Instant turns = holders_.takes_turns_until(runner.candidate.port);
+    if (turns < runner.started) return Instant::min();
+    const Instant until = turns + race_.patience;
+    if (!first_win_took_) return until;
+    return std::min(until,
+                    runner.started + std::max(kLongestQueue, kSlowestBesideAWinner * *first_win_took_));
+  }
+
   // Marks the candidates that are late, and returns when the next one will be.
   Instant mark_late() {
     Instant next = kNever;
@@ -113,12 +127,13 @@ class Holders::Running {
       Runner& runner = runners_[index];
       if (runner.state != State::running) continue;
       const Candidate& candidate = runners_[index].candidate;
-      const Instant queued = race_.silence == Race::Silence::probed
-                                 ? holders_.health_of(candidate.port).queued_until
-                                 : Instant();
+      const Instant queued =
+          race_.silence == Race::Silence::probed ? holders_.queued_until(candidate.port) : Instant();
       const Instant heard = std::max({runner.started, queued, holders_.last_heard(candidate.port)});
       const Duration limit = queued > runner.started ? std::max(race_.limit, kLongestQueue) : race_.limit;
       Instant due = std::min(heard + race_.patience, runner.started + limit);
+      if (race_.waits_for_turns && due <= loop_.now()) due = std::max(due, excused_until(runner));
+      if (index == 0 && race_.first_limit) due = std::min(due, runner.started + *race_.first_limit);
       if (race_.silence == Race::Silence::probed && candidate.kind != Candidate::Kind::last_resort)
         due = std::min(due, holders_.check_silence(candidate, runner.started));
       if (due <= loop_.now()) {
@@ -168,6 +183,8 @@ class Holders::Running {
     runners_[index].started = loop_.now();
     threads_.spawn([this, index] {
       runners_[index].state = run(index) ? State::won : State::failed;
+      if (runners_[index].state == State::won && !first_win_took_)
+        first_win_took_ = loop_.now() - runners_[index].started;
       changed_.notify_one();
     });
   }
@@ -197,6 +214,7 @@ class Holders::Running {
   const Ask& attempt_;
   std::deque<Runner> runners_;  // Attempts refer to their candidates while more are added.
   std::optional<Error> error_;
+  std::optional<Duration> first_win_took_;
   Signal changed_{loop_};
   Threads threads_{loop_};
 };
@@ -237,6 +255,15 @@ void Holders::note_queue(const Port& port) {
   health_of(port).queued_until = session_.loop().now() + kQueueBelievedFor;
 }
 
+Instant Holders::queued_until(const Port& port) {
+  kernel::Ranges* ranges = kernel::Ranges::of(session_.kernel());
+  return std::max(health_of(port).queued_until, ranges != nullptr ? ranges->queue_at(port).until : Instant());
+}
+
+Instant Holders::takes_turns_until(const Port& port) {
+  return session_.file_cache().couriers.takes_turns_until(port);
+}
+
 void Holders::shun(const Port& port) { health_of(port).shunned_until = session_.loop().now() + kShunTime; }
 
 void Holders::learn_round_trip(Duration took) {
@@ -256,7 +283,7 @@ Instant Holders::check_silence(const Candidate& candidate, Instant asked) {
   const Health& health = health_of(candidate.port);
   if (candidate.kind == Candidate::Kind::peer && health.probing_since)
     asked = std::min(asked, *health.probing_since);
-  const Instant alive = std::max({asked, health.heard, health.answered_probe, health.queued_until});
+  const Instant alive = std::max({asked, health.heard, health.answered_probe, queued_until(candidate.port)});
   if (const Instant quiet = alive + kRoundTripsBeforeAProbe * round_trip; now < quiet) return quiet;
   probe_soon(candidate);
   return std::max(alive, *health.probing_since) + kRoundTripsForAProbe * round_trip;

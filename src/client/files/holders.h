@@ -48,9 +48,12 @@ struct Race {
   // Counts from the candidate's last answer to any call, so a long queue is not taken for silence.
   Duration patience{};
   Duration limit = 600ms;  // A candidate is late after this long, even if it is answering other calls.
+  // The same for the first candidate, even if it says that it has a queue.
+  std::optional<Duration> first_limit = {};
   // Until then, a candidate that is `unavailable` is tried again. Each attempt keeps its own deadline.
   Instant retry_until;
   Silence silence = Silence::waited_out;
+  bool waits_for_turns = false;  // The attempts send long requests.
   // While the race is short of candidates, this is asked now and then for a new list. It must not block.
   std::function<std::vector<Candidate>()> look_again = {};
 };
@@ -77,6 +80,8 @@ class Holders {
   void shun(const Port& port);
   // Records the duration of a call that the server answered without waiting.
   void learn_round_trip(Duration took);
+  // Until then, saves wait for turns at that server, which is alive and has a full link.
+  Instant takes_turns_until(const Port& port);
   Instant last_heard(const Port& port) { return health_of(port).heard; }
   void heard_from(const Port& port) { health_of(port).heard = session_.loop().now(); }
 
@@ -99,6 +104,8 @@ class Holders {
   };
 
   Health& health_of(const Port& port);
+  // Until then, a queue for its disk or its link explains its silence.
+  Instant queued_until(const Port& port);
   // When the candidate will count as silent, or else when to ask again. It probes one that has been quiet.
   Instant check_silence(const Candidate& candidate, Instant asked);
   void probe_soon(const Candidate& candidate);

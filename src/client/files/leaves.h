@@ -18,4 +18,7 @@ constexpr Leaves leaves_of(size_t offset, size_t size) {
   return (kAllLeaves << (offset / kLeafSize)) & (kAllLeaves >> (63 - (offset + size - 1) / kLeafSize));
 }
 
+// The first of the leaves, and those that follow it with no gap.
+constexpr Leaves first_run(Leaves leaves) { return leaves & ~(leaves + (leaves & -leaves)); }
+
 }  // namespace wick::files

@@ -35,7 +35,7 @@ Result<PartRanges::Answer> PartRanges::from_peer(const Peer& peer, std::string_v
   const std::optional<RangeKey>* ticket = tickets_.find(peer.port);
   if (ticket == nullptr || !*ticket) return fail(Code::unavailable);
   Result<Answer> answer = read(peer.port, peer.address, {**ticket, range_key_from(name)}, wanted);
-  if (!answer && answer.error().code == Code::denied) tickets_[peer.port].reset();
+  if (!answer && answer.error().code == Code::denied && !wanted.keeps_ticket) tickets_[peer.port].reset();
   return answer;
 }
 

@@ -22,6 +22,7 @@ class PartRanges {
     bool is_awaited = true;
     Instant deadline;
     Instant stretch_until = Instant::min();
+    bool keeps_ticket = false;  // After a refusal. A mate's news bring a new one anyway.
   };
   // None of it has been verified.
   struct Answer {
@@ -41,6 +42,10 @@ class PartRanges {
   // Whether a call to the peer has been answered, even if it gave no ticket, as one of an earlier release
   // does.
   bool has_met(const Port& peer) { return tickets_.find(peer) != nullptr; }
+
+  kernel::LinkQueue queue_at(const Port& port) {
+    return ranges_ == nullptr ? kernel::LinkQueue() : ranges_->queue_at(port);
+  }
 
   // Both fail as `Ranges::read_range` does, and as `unavailable` without keys.
   Result<Answer> from_holder(ServerId holder, const Port& port, const Read& read);

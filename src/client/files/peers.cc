@@ -12,8 +12,10 @@ namespace wick::files {
 namespace {
 
 constexpr size_t kMaxSharedFiles = 1 << 16;
+constexpr size_t kMostEntriesInNews = 2048;
 constexpr int kGivenForEachTaken = 3;
 constexpr Duration kServeTime = 10s;
+constexpr Duration kWaitForAPart = 1s;
 // A caller that is refused asks another peer or a holder, so it is not kept waiting through an election.
 constexpr Duration kVerdictPatience = 500ms;
 
@@ -38,15 +40,19 @@ Peers::~Peers() {
 }
 
 std::optional<std::string> Peers::share(const OpenFile& file) {
+  if (const auto known = by_object_.find(file.capability.object); known != by_object_.end()) {
+    const OpenFile& same = known->second->file;
+    if (same.capability == file.capability && same.key({}) == file.key({})) return known->second->name;
+  }
   const std::optional<Capability> reader = file.capability.restricted(kRead);
   if (!reader) return std::nullopt;
   const Hash hash =
       sha256(fmt::format("peer name {} {}{}", file.size, reader->wire(), view_of(file.content.root)));
   std::string name(view_of(hash));
-  const auto [entry, is_new] = shared_.try_emplace(range_key_from(name), file);
+  const auto [entry, is_new] = shared_.try_emplace(range_key_from(name), file, name);
   if (is_new) oldest_first_.push_back(entry->first);
   if (shared_.size() > kMaxSharedFiles) {
-    by_object_.erase(shared_.extract(oldest_first_.front()).mapped().capability.object);
+    by_object_.erase(shared_.extract(oldest_first_.front()).mapped().file.capability.object);
     oldest_first_.pop_front();
   }
   by_object_[file.capability.object] = &entry->second;
@@ -55,7 +61,7 @@ std::optional<std::string> Peers::share(const OpenFile& file) {
 
 const OpenFile* Peers::shared(uint64_t object) const {
   const auto found = by_object_.find(object);
-  return found == by_object_.end() ? nullptr : found->second;
+  return found == by_object_.end() ? nullptr : &found->second->file;
 }
 
 void Peers::note_taken(size_t bytes) { ration_.earn(kGivenForEachTaken * bytes, session_.loop().now()); }
@@ -84,7 +90,7 @@ Result<proto::PeerReply> Peers::fetch(Call& call, const proto::PeerRequest& requ
   const auto found =
       request.name().size() == sizeof(Hash) ? shared_.find(range_key_from(request.name())) : shared_.end();
   if (found == shared_.end()) return lacking();
-  const OpenFile file = found->second;
+  const OpenFile file = found->second.file;
   if (request.index() >= file.shape().count(0)) return lacking();
   const ChunkKey key = file.key({0, request.index()});
   const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves())
@@ -102,11 +108,37 @@ Result<proto::PeerReply> Peers::fetch(Call& call, const proto::PeerRequest& requ
     return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
-  if (call.version >= kernel::kFirstVersionWithRanges) {
-    const RangeKey ticket = range_key_from(view_of(derive_secret(secret_, "ticket " + call.pass->wire())));
-    passes_[ticket] = *call.pass;
-    reply.set_ticket(std::string(view_of(ticket)));
-  }
+  if (call.version >= kernel::kFirstVersionWithRanges) reply.set_ticket(ticket_for(*call.pass));
+  return reply;
+}
+
+std::string Peers::ticket_for(const Capability& pass) {
+  const RangeKey ticket = range_key_from(view_of(derive_secret(secret_, "ticket " + pass.wire())));
+  passes_[ticket] = pass;
+  return std::string(view_of(ticket));
+}
+
+// Even tags would show a user how others' jobs read, so only processors are told.
+Result<proto::NewsReply> Peers::news(Call& call, const proto::NewsRequest& request) {
+  if (!call.pass || kind_of(call.pass->object) != ObjectKind::pool_pass)
+    return fail(Code::denied, "only processors are told what a node has read");
+  WICK_TRY(session_.permits().check_visitor(*call.pass, port(), session_.loop().now() + kVerdictPatience,
+                                            Permits::Visitors::users_and_processors));
+  proto::NewsReply reply;
+  reply.set_next(log_.read(request.since(), kMostEntriesInNews, [&](const PartLog::Entry& entry) {
+    const OpenFile* file = shared(entry.object);
+    if (file == nullptr) return;
+    const ChunkKey key = file->key({0, entry.part.chunk});
+    TaggedPart part = entry.part;
+    const Leaves absent = part.leaves & ~chunks_.held(key);
+    part.is_had = absent == 0 || (part.is_had && (absent & ~chunks_.expected(key)) == 0);
+    if (entry.shot != request.shot()) part.turn = 0;
+    if (!part.is_had && part.turn == 0) return;
+    reply.add_parts(part.file);
+    reply.add_parts(part.packed());
+  }));
+  reply.set_has_more(reply.next() < log_.end());
+  reply.set_ticket(ticket_for(*call.pass));
   return reply;
 }
 
@@ -121,10 +153,10 @@ std::optional<kernel::RangeBytes> Peers::read_at_once(Loop& /*loop*/, const kern
   const Capability* pass = part ? passes_.find(part->keys.caller) : nullptr;
   const auto found = pass != nullptr ? shared_.find(part->keys.file) : shared_.end();
   if (found == shared_.end()) return std::nullopt;
-  const Capability& capability = found->second.capability;
+  const Capability& capability = found->second.file.capability;
   if (kind_of(capability.object) != ObjectKind::file || !has_verdict(*pass) || !has_verdict(capability))
     return std::nullopt;
-  return give(found->second, *part, query.span);
+  return give(found->second.file, *part, query.span);
 }
 
 Result<proto::Nothing> Peers::read_range(Call& call, const proto::Nothing& /*request*/) {
@@ -132,8 +164,16 @@ Result<proto::Nothing> Peers::read_range(Call& call, const proto::Nothing& /*req
   const Capability* pass = passes_.find(part.keys.caller);
   const auto found = shared_.find(part.keys.file);
   if (pass == nullptr || found == shared_.end()) return lacking();
-  const OpenFile file = found->second;
-  const auto bytes = may_serve(*pass, file) ? give(file, part, span) : std::nullopt;
+  const OpenFile file = found->second.file;
+  const Capability shown = *pass;
+  // A mate speaks of a part as soon as it has begun to fetch it. The verdicts come meanwhile.
+  const ChunkKey key = file.key({0, part.chunk});
+  if (chunks_.expected(key) != 0 && part.chunk < file.shape().count(0) && may_serve(shown, file)) {
+    const Extent wanted = part.in_chunk(file.shape());
+    std::ignore = chunks_.await_part(key, wanted.begin, wanted.size(), session_.loop().now() + kWaitForAPart,
+                                     ChunkCache::Use::peers);
+  }
+  const auto bytes = may_serve(shown, file) ? give(file, part, span) : std::nullopt;
   if (!bytes) return lacking();
   call.reply_bulk = joined(*bytes);
   return proto::Nothing();

@@ -12,6 +12,7 @@
 
 #include "client/files/byte_ration.h"
 #include "client/files/open_file.h"
+#include "client/files/part_log.h"
 #include "client/files/range_subject.h"
 #include "platform/recent_map.h"
 #include "protocol/file.wick.h"
@@ -31,17 +32,26 @@ class Peers : private proto::PeerCacheService, private kernel::RangeSource {
   // Serving takes cores from the node's jobs. So beyond a modest rate, it gives only in proportion to what it
   // takes.
   void note_taken(size_t bytes);
+  // The file must have been shared.
+  void log(const PartLog::Entry& entry) { log_.add(entry); }
 
  private:
+  struct Shared {
+    OpenFile file;
+    std::string name;
+  };
+
   Result<void> verify(Call& /*call*/) override { return {}; }
   Result<proto::PeerReply> fetch(Call& call, const proto::PeerRequest& request) override;
   Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
+  Result<proto::NewsReply> news(Call& call, const proto::NewsRequest& request) override;
 
   Result<proto::Nothing> read_range(Call& call, const proto::Nothing& request) override;
   std::optional<kernel::RangeBytes> read_at_once(Loop& loop, const kernel::RangeQuery& query) override;
   Operation operation() const override { return kReadRangeCall; }
 
   Bytes leaf_hashes_at(const ChunkKey& key, size_t chunk_size);
+  std::string ticket_for(const Capability& pass);
   bool may_serve(const std::optional<Capability>& pass, const OpenFile& file);
   bool has_verdict(const Capability& capability);
   std::optional<kernel::RangeBytes> give(const OpenFile& file, const PartSubject& part,
@@ -51,10 +61,11 @@ class Peers : private proto::PeerCacheService, private kernel::RangeSource {
   ChunkCache& chunks_;
   Secret secret_;
   RecentMap<RangeKey, Capability, FirstWord> passes_{1 << 13};  // By ticket. Each was once found valid.
-  std::unordered_map<RangeKey, OpenFile, FirstWord> shared_;    // By the start of the name.
-  std::unordered_map<uint64_t, const OpenFile*> by_object_;
+  std::unordered_map<RangeKey, Shared, FirstWord> shared_;      // By the start of the name.
+  std::unordered_map<uint64_t, const Shared*> by_object_;
   std::deque<RangeKey> oldest_first_;
   ByteRation ration_{8ns, 2s};  // About 125 MB/s, with bursts of 256 MB.
+  PartLog log_;
   Server server_;
 };
 

@@ -1,6 +1,7 @@
 #include "client/files/pool.h"
 
 #include "client/files/extent.h"
+#include "client/files/tracker.h"
 #include "client/leases/leases.h"
 #include "client/leases/permits.h"
 
@@ -20,11 +21,6 @@ constexpr Duration kTimeForATrip = 200ms;
 constexpr int kTripsInABurst = 64;
 constexpr size_t kMostMeetings = 4;           // At once.
 constexpr size_t kMostEvictionsNoted = 4096;  // For each holder.
-
-ServerId tracker_of(const OpenFile& file, uint64_t chunk) {
-  const Places& places = file.content.places;
-  return places.empty() ? 0 : places[file.turn(chunk) % std::min(kCopies, places.size())];
-}
 
 }  // namespace
 
@@ -255,7 +251,8 @@ class Pool::Search {
   Threads guessing_{loop_};
 };
 
-Pool::Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers, PartRanges& ranges)
+Pool::Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers, PartRanges& ranges,
+           LeafDigests::HashAt hash_at)
     : session_(session),
       loop_(session.loop()),
       chunks_(chunks),
@@ -263,6 +260,7 @@ Pool::Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& cou
       couriers_(couriers),
       ranges_(ranges),
       peers_(session, chunks),
+      digests_(session, holders, ranges, std::move(hash_at)),
       slots_(loop_, kChunksInACrowd),
       trips_to_trackers_(kTimeForATrip, kTripsInABurst * kTimeForATrip) {
   chunks.on_evicted = std::bind_front(&Pool::note_eviction, this);
@@ -279,6 +277,8 @@ Result<Pool::Source> Pool::fetch(const Read& read) {
     return Source::holder;
   }
   peers_.note_taken(Extent::of_leaves(0, read.leaves).size());
+  std::erase_if(shots_, [](const auto& shot) { return shot.second.expired(); });
+  if (read.leaves != kAllLeaves && !shots_.empty()) return fetch_among_mates(read, *name);
   return Search(*this, read, *std::move(name)).run();
 }
 

@@ -1,4 +1,5 @@
-// A node's part in the pool's one cache. With a read from a holder, the node offers to pass the bytes on. If
+// A node's part in the pool's one cache. While it runs a frame, it takes parts from its mates, and any that
+// they lack from a holder. Otherwise, with a read from a holder, the node offers to pass the bytes on. If
 // others have made that offer before, it is sent to them. A part that the holder's map shows at a peer is
 // taken from there, and any other from a holder by ranges. Either way the holder is told later.
 #pragma once
@@ -9,7 +10,9 @@
 
 #include "client/files/couriers.h"
 #include "client/files/holders.h"
+#include "client/files/leaf_digests.h"
 #include "client/files/leaf_hashes.h"
+#include "client/files/mates.h"
 #include "client/files/part_ranges.h"
 #include "client/files/peer_maps.h"
 #include "client/files/peers.h"
@@ -41,10 +44,21 @@ class Pool {
   };
   enum class Source : uint8_t { holder, peer };
 
-  Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers, PartRanges& ranges);
+  Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers, PartRanges& ranges,
+       LeafDigests::HashAt hash_at);
   ~Pool() { chunks_.on_evicted = nullptr; }
 
   Result<Source> fetch(const Read& read);
+
+  const Port& port() const { return peers_.port(); }
+  // The node's jobs of one shot share them, and they last for as long as any of those holds them.
+  std::shared_ptr<Mates> mates_for(uint64_t shot);
+  bool runs_frames() const { return !shots_.empty(); }
+  bool has_mates() const;
+  // Starts sharing the file. Nothing if it cannot be shared.
+  std::optional<FileTag> tag_of(const OpenFile& file);
+  void log(const PartLog::Entry& entry) { peers_.log(entry); }
+
   // A first read from a peer waits for a referral, a channel and two verdicts, which is as long as a short
   // job's bytes take. So the next few megabytes are asked of the holders themselves. A job that has run for a
   // second would not notice the difference.
@@ -62,6 +76,11 @@ class Pool {
  private:
   class Search;
 
+  // These are in pool_mates.cc.
+  Result<Source> fetch_among_mates(const Read& read, std::string_view name);
+  std::shared_ptr<Mates::Mate> choose_mate(const Mates::Spot& spot, Leaves leaves);
+  bool take_from(Mates::Mate& mate, const Read& read, std::string_view name);
+
   void introduce(ServerId holder, proto::PeerOffer& offer);
   void note_eviction(const ChunkKey& key);
 
@@ -73,6 +92,9 @@ class Pool {
   PartRanges& ranges_;
   Peers peers_;
   PeerMaps maps_;
+  LeafDigests digests_;
+  std::map<uint64_t, std::weak_ptr<Mates>> shots_;
+  Duration usual_at_holders_{};  // For a part that no mate had.
   Semaphore slots_;
   uint64_t hurried_bytes_ = 0;
   Instant hurried_until_{};

@@ -20,6 +20,8 @@ constexpr uint64_t kFirstLead = 4 << 20;
 constexpr uint64_t kLongestLead = 16 << 20;
 // A call costs about as much as these bytes do.
 constexpr uint64_t kLeastFetched = 16 << 10;
+// That of stdio, and of C++'s streams.
+constexpr uint64_t kLargestBuffer = 8 << 10;
 
 // What the wait for a miss is worth, in bytes. For a program it is what could arrive meanwhile. Other files
 // are too large in all for a busy pool to be so generous.
@@ -68,6 +70,11 @@ ReadPatterns::Advice ReadPatterns::note(const OpenFile& file, Extent read, bool 
     const uint64_t usual = usual_run(history);
     wanted.end =
         read.begin + std::max(kLeastFetched, before.size() < usual ? usual - before.size() : before.size());
+  }
+  // Nor does the first fill of a buffer, if a run is usually much longer.
+  if (read.size() > kLeafSize && read.size() <= kLargestBuffer && before.size() == 0 && !history.is_program) {
+    if (const uint64_t usual = usual_run(history); usual > 2 * kLargestBuffer)
+      wanted.end = read.begin + usual;
   }
   wanted.end = std::min(wanted.end, file.size);
 

@@ -60,7 +60,10 @@ Result<void> get_parts(const Client& client, const OpenFile& file, Extent read,
   const uint64_t last = read.chunks().back();
   const bool is_miss = last > first + 1 || cache.fetcher.lacks(file, read);
   const files::ReadPatterns::Advice advice = cache.patterns.note(file, read, is_miss);
-  if (advice.whole_file && file.size <= cache.chunks.capacity() / 4) {
+  // Mates have the tiles, and the rest of the file would come from the servers.
+  const files::Pool* pool = cache.fetcher.pool();
+  if (advice.whole_file && file.size <= cache.chunks.capacity() / 4 &&
+      (pool == nullptr || !pool->has_mates() || cache.patterns.is_program(file.capability.object))) {
     for (const uint64_t chunk : Extent{0, file.size}.chunks())
       cache.prefetcher.add(file, chunk, client.timeout);
   }

@@ -22,6 +22,7 @@ constexpr Duration kTimeToSendAChunk = 2ms;
 constexpr size_t kCompleteWidth = 32;
 constexpr size_t kBorrowWidth = 4;
 constexpr size_t kMostSpareBytes = 64 << 20;
+constexpr Duration kArrivalCheckPeriod = 10ms;
 constexpr Duration kRosterCheckPeriod = 1s;
 // A server that misses more has been silent for about as long as the servers wait before they copy its files.
 constexpr int kMostUnansweredKeeps = 3;
@@ -125,6 +126,7 @@ Result<Race> Staging::plan_race(size_t more_bytes) {
             .needed = kCopies,
             .patience = holders_.save_patience().for_bytes(puts_ * kChunkSize + more_bytes),
             .retry_until = client_.deadline(),
+            .waits_for_turns = true,
             .look_again = [this] { return candidates().value_or(std::vector<Candidate>()); }};
   // The map may be from before the second server joined.
   if (race.candidates.size() < kCopies) WICK_TRY(client_.session.locator().refresh(client_.deadline()));
@@ -187,7 +189,12 @@ Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks,
   return std::move(*reply->mutable_receipt());
 }
 
-// The holder to send the next chunk to, and the one that it should pass it on to; or two nulls.
+bool Staging::takes_turns(const Copy& copy) {
+  return client_.session.loop().now() < holders_.takes_turns_until(copy.holder.port);
+}
+
+// The holder to send the next chunk to, and the one that it should pass it on to; or two nulls. A holder
+// that hands out turns passes nothing on.
 std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race) {
   // A short file is not relayed, because its close would have to wait for the second hop.
   if (!is_stream() || !relay_choice_.relay()) return {};
@@ -199,7 +206,7 @@ std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race
   auto [head, tail] =
       std::pair(&copy_at(first), &copy_at(apart == race.candidates.end() ? race.candidates[1] : *apart));
   for (const Copy* copy : {head, tail}) {
-    if (copy->refused || holders_.suspected(copy->holder)) return {};
+    if (copy->refused || holders_.suspected(copy->holder) || takes_turns(*copy)) return {};
   }
   if ((head->holder.server < tail->holder.server) == (++relays_ % 2 == 0)) std::swap(head, tail);
   return {head, tail};
@@ -248,7 +255,8 @@ Result<void> Staging::put(const Chunk& chunk) {
       // Waits for as long as the relaying holder shows signs of life, since the chunk may be in a long queue.
       const Instant limit = loop.now() + kStreamLimit;
       while (!answered.wait_for([&] { return head_answered; }, loop.now() + kRelayTime / 2) &&
-             loop.now() < limit && loop.now() < holders_.last_heard(relay.first->holder.port) + kRelayTime) {
+             !takes_turns(*relay.first) && loop.now() < limit &&
+             loop.now() < holders_.last_heard(relay.first->holder.port) + kRelayTime) {
       }
       if (!copy.chunks.contains(chunk.hash)) relay_paused_until_ = loop.now() + kRelayPause;
     }
@@ -371,6 +379,10 @@ Result<proto::Receipt> Staging::seal_copy(Copy& copy, uint64_t size, std::span<c
     return !receipt && receipt.error().code == Code::corrupt && !stored.empty();
   };
   if (lacks_chunks() && request.awaited_size() > 0) {
+    // The seal is short, and has overtaken chunks that are waiting for their turns.
+    const auto awaits_turns = [&](const Copy& any) { return !any.arriving.empty() && takes_turns(any); };
+    while (!copy.arriving.empty() && std::ranges::any_of(copies_, awaits_turns))
+      client_.session.loop().sleep_for(kArrivalCheckPeriod);
     request.clear_awaited();
     receipt = send(stored);
   }

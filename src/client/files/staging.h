@@ -112,6 +112,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
                                proto::StoreRequest request = {}, Copy* relay_to = nullptr);
   Result<proto::Receipt> seal_copy(Copy& copy, uint64_t size, std::span<const Hash> stored,
                                    std::span<const Chunk> rest, const Bytes& bulk);
+  bool takes_turns(const Copy& copy);
   std::pair<Copy*, Copy*> choose_relay(const Race& race);
   Result<void> borrow(Copy& copy, std::span<const Hash> hashes);
   Result<void> complete(Copy& copy, std::span<const Hash> stored);

@@ -64,7 +64,7 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
     const std::string link(link_name_in(name));
     if (link.empty() || (name.size() <= kMaxNameSize && WICK_TRY(find(folder / name)).entry)) return name;
     const std::optional<Entry> entry = WICK_TRY(find(folder / link)).entry;
-    return entry && shows_as_symlink(*entry) ? link : name;
+    return entry && is_writable_link(*entry) ? link : name;
   };
   // Most paths have no symlink, and one lookup shows that.
   if (!path.contains("..") && !may_have_hidden_names(path) && !has_held_folder(normal_path(path), held)) {

@@ -14,6 +14,7 @@
 #include "protocol/descriptor.h"
 #include "wick/names.h"
 #include "wick/processes.h"
+#include "wick/shows.h"
 
 namespace wick {
 namespace {
@@ -216,7 +217,9 @@ Result<uint32_t> Jobs::retry(const Capability& job, std::string_view frames, con
   proto::JobChange details;
   details.set_frames(std::string(frames));
   details.set_dependants(options.dependants);
-  if (options.dependants) details.set_run_pass(client_.login.run_pass.wire());
+  const bool is_lead = job.grant != GrantId::none;
+  if (is_lead) details.set_leads_root(client_.login.root.wire());
+  if (options.dependants || is_lead) details.set_run_pass(client_.login.run_pass.wire());
   if (options.dependants && client_.login.admin_pass)
     details.set_admin_pass(client_.login.admin_pass->wire());
   if (options.cores) details.set_cores(*options.cores);
@@ -263,11 +266,20 @@ Result<Capability> Jobs::find(uint64_t id) {
   query.set_before(id + 1);
   query.set_limit(1);
   const Capability pass = client_.login.admin_pass.value_or(client_.login.run_pass);
-  const auto page = WICK_TRY(run_service(client_).list_jobs(pass, query, WICK_TRY(via_run_group(client_))));
-  if (page.jobs().empty() || page.jobs(0).id() != id) {
-    return fail(Code::not_found, fmt::format("you have no job {}; `wick jobs` lists them", id));
+  const auto look = [&]() -> Result<std::optional<Capability>> {
+    const auto page = WICK_TRY(run_service(client_).list_jobs(pass, query, WICK_TRY(via_run_group(client_))));
+    if (page.jobs().empty() || page.jobs(0).id() != id) return std::nullopt;
+    return WICK_TRY(Capability::from_wire(page.jobs(0).capability()));
+  };
+  if (const auto own = WICK_TRY(look())) return *own;
+  // A root that cannot be listed has no shows either.
+  for (const Show& show :
+       client_.login.admin_pass ? std::vector<Show>() : Shows(client_).list().value_or(std::vector<Show>())) {
+    if (show.role != ShowRole::lead) continue;
+    query.set_lead(show.top.wire());
+    if (const auto led = WICK_TRY(look())) return *led;
   }
-  return Capability::from_wire(page.jobs(0).capability());
+  return fail(Code::not_found, fmt::format("you have no job {}; `wick jobs` lists them", id));
 }
 
 Result<proto::PoolStatus> Jobs::pool() {

@@ -12,6 +12,7 @@
 #include "client/jobs/starting_place.h"
 #include "protocol/cluster.h"
 #include "protocol/descriptor.h"
+#include "wick/shows.h"
 
 namespace wick {
 namespace {
@@ -130,7 +131,13 @@ Result<std::vector<proto::JobStatus>> JobSearch::find(const Client& client, size
       return fail(Code::invalid, "a job's state is waiting, running, succeeded, failed, killed or cancelled");
     query.add_states(state);
   }
-  return Jobs(client).list(limit, query, everyone || user);
+  query.set_show(show);
+  if (!show.empty() && !client.login.admin_pass) {
+    const Result<Show> found = Shows(client).find(show);
+    if (!found && found.error().code != Code::not_found) return fail(found.error());
+    if (found && found->role == ShowRole::lead) query.set_lead(found->top.wire());
+  }
+  return Jobs(client).list(limit, query, everyone || user || (!show.empty() && client.login.admin_pass));
 }
 
 Result<Capability> find_job(const Client& client, std::string_view word) {

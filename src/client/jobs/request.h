@@ -76,6 +76,7 @@ struct JobSearch {
   std::string name = {};
   std::optional<std::string> user = {};
   std::vector<std::string> states = {};
+  std::string show = {};  // A lead of it finds everybody's jobs.
 };
 
 // `word` is an id from `wick jobs`, or any target.

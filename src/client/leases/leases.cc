@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRenewalPatience = 2s;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kGiveUpPatience = 100ms;
+// Leases that were last used within this time of each other will probably be needed together again.
+constexpr Duration kCompany = 100ms;
 constexpr size_t kRecentNotices = 256;
 
 // Demand is a bucket that each call fills by one unit, and that drains in real time. A lease costs about
@@ -132,12 +134,24 @@ bool Leases::still_current(GroupId group, const proto::Grant& grant, uint64_t ob
 
 Instant Leases::use(GroupId group) {
   Lease& lease = leases_[group];
-  lease.last_used = loop_.now();
+  const Instant before = std::exchange(lease.last_used, loop_.now());
+  if (lease.ends <= lease.last_used && before + kCompany < lease.last_used) renew_those_used_at(before);
   // A leader whose followers are late gives short leases, and has no longer one before its next heartbeat.
   const Instant renew_after = std::min(lease.ends, lease.last_asked + kHeartbeat);
   if (lease.ends < lease.last_used + kRenewWhenLeft && lease.last_used >= renew_after) start_renewal(group);
   if (linger_ > 0s && !std::exchange(lease.lingering, true)) threads_.spawn([this, group] { linger(group); });
   return lease.ends;
+}
+
+// A path crosses several groups, and each step would wait for a renewal of its own. A wrong guess is not
+// repeated, since it does not count as a use.
+void Leases::renew_those_used_at(Instant time) {
+  if (time == Instant::min()) return;
+  for (GroupId group = 0; group < kMostGroups; ++group) {
+    const Lease& lease = leases_[group];
+    if (lease.ends <= loop_.now() && lease.last_used + kCompany >= time && lease.last_used <= time + kCompany)
+      start_renewal(group);
+  }
 }
 
 Result<void> Leases::catch_up(GroupId group, Instant deadline) {

@@ -105,6 +105,7 @@ class Leases {
   void begin_life(GroupId group, uint64_t life);
   void apply(Lease& lease, const proto::Grant& grant);
   void start_renewal(GroupId group);
+  void renew_those_used_at(Instant time);
   void renew(GroupId group);
   void listen(GroupId group);
   void linger(GroupId group);

@@ -1,18 +1,20 @@
-// For the requests that have no room for the caller's fences.
+// For the requests that change no name, and yet must not come from a caller who has been fenced.
 #pragma once
 
-#include "client/names/name_calls.h"
+#include "protocol/directory.pb.h"
+#include "wick/names.h"
 
 namespace wick {
 
-// Fails if the caller's changes are being refused. It asks by a change with no edits, which needs a directory
-// that the caller may write: `near`, or else the login's root. With neither, it cannot tell, and passes.
-inline Result<void> check_fences(const Client& client, const Capability& near) {
-  const proto::ChangeOrigin origin = name_calls::origin_of(client);
-  if (!origin.has_fence() && origin.instances().empty() && origin.locks().empty()) return {};
-  const Capability& directory = near.allows(kWrite) ? near : client.login.root;
-  if (directory.allows(kWrite)) WICK_TRY(Names(client).change(directory, {}));
-  return {};
-}
+// Says so if the refusal is for one of the origin's locks.
+Error blame_lost_lock(Error error, const proto::ChangeOrigin& origin);
+
+// Fails if the caller's changes are being refused. It asks the directory's group.
+Result<void> check_fences(const Client& client, const Capability& directory);
+
+// The standard operations. For a file or a directory, the commit itself checks the caller's fences. A fenced
+// caller may still destroy anything else, since it must be able to clear away its jobs and segments.
+Result<Capability> revoke_unless_fenced(const Client& client, const Capability& object);
+Result<void> destroy_unless_fenced(const Client& client, const Capability& object);
 
 }  // namespace wick

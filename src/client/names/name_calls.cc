@@ -3,13 +3,13 @@
 #include "client/claims/claimant.h"
 #include "client/files/content.h"
 #include "client/leases/output_gate.h"
+#include "client/names/fence_check.h"
 #include "client/names/fences.h"
 #include "client/names/instance_fences.h"
 #include "client/names/shelves.h"
 #include "client/names/trails.h"
 #include "protocol/clock_forecast.h"
 #include "protocol/cluster.h"
-#include "protocol/revoked_lock.h"
 
 namespace wick::name_calls {
 namespace {
@@ -40,8 +40,10 @@ Result<Entry> entry_from(proto::NameEntry&& wire) {
               .links = wire.links(),
               .link_set = wire.link_set()};
   entry.end_unseen = wire.end_unseen();
-  entry.interim = wire.interim();
+  entry.grown_since = wire.grown_since();
   entry.is_output = wire.is_output();
+  entry.is_show = wire.is_show();
+  entry.is_reserved = wire.is_reserved();
   // The name is checked because anyone can serve a port, and programs join these names to local paths.
   WICK_TRY(check_name(entry.name));
   if (entry.kind != EntryKind::symlink) entry.capability = WICK_TRY(Capability::from_wire(wire.capability()));
@@ -203,6 +205,12 @@ proto::ChangeOrigin origin_of(const Client& client) {
     for (const uint64_t claim : client.login.locks()) origin.add_locks(claim);
   }
   origin.set_claimant(claimant_of(client));
+  if (!client.claimant) return origin;
+  for (const auto& [shared, own] : client.claimant->memberships) {
+    proto::ChangeOrigin::Membership& membership = *origin.add_memberships();
+    membership.set_shared(std::to_underlying(shared));
+    membership.set_own(std::to_underlying(own));
+  }
   return origin;
 }
 
@@ -248,8 +256,7 @@ Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched
     origin.set_changer(lease.holder());
     if (!touched.empty() && touched.front().news) *origin.mutable_lease() = lease;
     Result<void> sent = client.claimant ? client.claimant->send_change(origin, send) : send(origin);
-    if (!sent && std::ranges::any_of(origin.locks(), std::bind_front(is_refusal_for, sent.error())))
-      sent.error().message = "the caller has lost a lock on a mount; take it again, and start anew";
+    if (!sent) return Result<void>(fail(blame_lost_lock(sent.error(), origin)));
     return sent;
   });
 }

@@ -17,7 +17,7 @@ namespace {
 using proto::AuditReply;
 
 constexpr size_t kReadsAtOnce = 4;
-constexpr int kSuspectsInACall = 64;
+constexpr int kSuspectsInACall = 4096;
 constexpr int kFilesInASearch = 8192;
 constexpr Duration kSearchTime = 10min;
 constexpr size_t kShownOfDeepPath = 256;

@@ -74,6 +74,11 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     edit.mutable_output()->set_is_newer(options.output.is_newer);
   }
   edit.set_is_output(options.is_output);
+  if (options.author) {
+    edit.mutable_by()->set_user(options.author->user);
+    edit.mutable_by()->set_processor(options.author->node);
+    edit.mutable_by()->set_job(options.author->job);
+  }
   edit.set_renamed(options.renamed);
   edit.set_tidies(options.tidies);
   if (options.way_back) write_way_back(*options.way_back, *edit.mutable_way_back());

@@ -233,10 +233,7 @@ Result<Capability> Names::share(const Capability& capability, Rights keep) {
 
 Result<Capability> Names::revoke(const Target& target) {
   Kernel& kernel = client_.session.kernel();
-  if (target.names.empty()) {
-    WICK_TRY(check_fences(client_, client_.login.root));
-    return object::revoke(kernel, target.start, client_.deadline());
-  }
+  if (target.names.empty()) return revoke_unless_fenced(client_, target.start);
   const Target near{WICK_TRY(name_calls::resolve_parent(client_, target)), {target.names.back()}};
   const Entry entry = WICK_TRY(lookup(near));
   if (entry.kind == EntryKind::symlink) return fail(Code::invalid, "a symlink has no capability to revoke");

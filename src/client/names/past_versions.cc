@@ -49,7 +49,7 @@ std::string_view ending_name(const PastEntry& past) {
 }
 
 Author author_from(const proto::Author& wire) {
-  if (wire.account() == 0) return {};
+  if (wire.account() == 0) return {wire.user(), wire.processor(), wire.job()};
   return {wire.user().empty() ? "#" + std::to_string(wire.account()) : wire.user(),
           wire.processor().empty() ? Address{.ip = wire.ip()}.ip_text() : wire.processor(), wire.job()};
 }

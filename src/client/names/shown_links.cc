@@ -25,7 +25,7 @@ Result<std::string> without_hidden_names(const Client& client, const Capability&
     if (const std::string_view link = link_name_in(name); !link.empty()) {
       ++depth;
       const auto found = WICK_TRY(entry_at(client, root, plain + std::string(link)));
-      if (found && shows_as_symlink(*found) && !WICK_TRY(entry_at(client, root, plain + std::string(name))))
+      if (found && is_writable_link(*found) && !WICK_TRY(entry_at(client, root, plain + std::string(name))))
         name = link;
     }
     plain += name;

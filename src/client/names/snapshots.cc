@@ -77,6 +77,7 @@ Result<void> Snapshots::remove(const Target& tree, std::string_view name) {
   const Capability top = WICK_TRY(top_of(client_, tree)).capability;
   WICK_TRY(check_fences(client_, top));
   proto::SnapshotRequest request;
+  *request.mutable_origin() = name_calls::origin_of(client_);
   request.set_name(std::string(name));
   WICK_TRY(ask_about_snapshots(client_, top, &DirectorySnapshotsStub::remove, request));
   return {};

@@ -25,14 +25,16 @@ Entry StillTree::hold(const Target& tree, Entry top) {
     if (!top.sealed) top.capability = *unsealed;
   }
   if (top.sealed || is_frozen(top.capability.object)) return top;
+  const Instant soon = std::min(client_.deadline(), client_.session.loop().now() + kLongestWaitToBorrow);
+  top.capability = borrow(top.capability, soon).value_or(top.capability);
+  return top;
+}
+
+Result<Capability> StillTree::borrow(const Capability& top, Instant deadline) {
   Loop& loop = client_.session.loop();
   const DirectorySnapshotsStub service(client_.session.kernel());
-  const auto granted =
-      service.borrow(top.capability, {}, {std::min(client_.deadline(), loop.now() + kLongestWaitToBorrow)});
-  const auto frozen = granted ? Capability::from_wire(granted->capability()) : fail(granted.error());
-  if (!frozen) return top;
-  borrowed_ = top.capability = *frozen;
-  renewing_.spawn([&loop, service, frozen = *frozen] {
+  borrowed_ = WICK_TRY(Capability::from_wire(WICK_TRY(service.borrow(top, {}, {deadline})).capability()));
+  renewing_.spawn([&loop, service, frozen = *borrowed_] {
     constexpr Duration kInterval = kSnapshotLoan / 8;
     // If it ends all the same, the reads say so.
     for (;;) {
@@ -40,7 +42,7 @@ Entry StillTree::hold(const Target& tree, Entry top) {
       std::ignore = service.renew(frozen, {}, {loop.now() + kInterval});
     }
   });
-  return top;
+  return *borrowed_;
 }
 
 void StillTree::let_go() {

@@ -16,6 +16,8 @@ class StillTree {
   // and hard links that they had. If no snapshot can be had soon, as while a name group is down, that is the
   // live directory. So the caller must still stamp what it reads; see tree_stamps.h.
   Entry hold(const Target& tree, Entry top);
+  // The same for a live directory, but it fails if no snapshot can be had.
+  Result<Capability> borrow(const Capability& top, Instant deadline);
   // Blocks briefly.
   void let_go();
 

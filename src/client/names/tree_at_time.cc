@@ -105,7 +105,7 @@ class TreeAtTime {
     const auto decides = [&](const Entry& entry) {
       if (!decided.insert(entry.name).second) return false;
       if (entry.changed <= time_) directory.gaps.erase(entry.name);
-      if (entry.changed > time_ && entry.interim)
+      if (entry.changed > time_ && entry.grown_since != 0 && entry.grown_since <= time_)
         directory.gaps[entry.name] = "it is a log that has grown since";
       return entry.changed <= time_;
     };

@@ -10,8 +10,6 @@ namespace {
 
 // One burst in this many is for the oldest message.
 constexpr size_t kOldestsTurn = 4;
-// A channel that has no more than this to send does not wait for other channels' bursts.
-constexpr size_t kLittleToSend = 20 << 10;
 // Less room than this in a packet is not worth a chunk.
 constexpr uint32_t kLeastRoom = 64;
 // In a burst of this many packets, one more costs little.
@@ -35,7 +33,9 @@ double in_chunks(size_t bytes) { return static_cast<double>(bytes) / kChunkSize;
 Outflow::Outflow(ChannelEnd& channel)
     : channel_(channel),
       path_(channel.endpoint().tuning()),
+      link_sender_(channel.endpoint().link_turns(), [this] { pump(); }),
       pump_timer_(channel.endpoint().loop(), [this] { pump(); }),
+      ask_timer_(channel.endpoint().loop(), [this] { pump(); }),
       loss_timer_(channel.endpoint().loop(), [this] { probe(); }) {}
 
 void Outflow::send(Ticket ticket, const Encoded& message, Urgency urgency) {
@@ -53,6 +53,7 @@ void Outflow::send(Ticket ticket, const Encoded& message, Urgency urgency) {
       patience_ = kLeastPatience;
     }
     if (in_flight_.empty()) rate_.on_busy(channel_.now());
+    if (allowance_) allowance_->on_idle();
   }
   fresh_ += message.size();
   entry->second.place = waiting_.add(ticket, message.size(), urgency);
@@ -75,6 +76,7 @@ bool Outflow::withdraw(uint16_t slot) {
     load_ = 0;
     lost_.clear();
     loss_timer_.stop();
+    ask_timer_.stop();
   }
   return incomplete;
 }
@@ -194,7 +196,7 @@ bool Outflow::add_packet(ChunkBurst& burst, uint32_t capacity, size_t most) {
   if (in_flight_.size() == first) return false;
   const bool last = burst.packets() + (fresh_ == 0 ? 2 : 1) >= most || !has_more();
   // Each acknowledgement wakes both ends, so a short transfer asks only at its end.
-  const bool asks = last && (fresh_ == 0 || !rate_.is_short(in_chunks(load_ + fresh_)));
+  const bool asks = last && (fresh_ == 0 || is_rationed_ || !rate_.is_short(in_chunks(load_ + fresh_)));
 
   std::array<char, kMaxDatagram> lead;
   const uint64_t number = channel_.write_header(lead.data(), burst_began_);
@@ -239,9 +241,64 @@ size_t Outflow::send_burst(uint32_t capacity, size_t most) {
   return load_ - load_before;
 }
 
+// Servers send each other their logs and new files' copies, and little messages are mostly names.
+LinkTurns::Cost Outflow::cost_of(size_t unsent) const {
+  if (channel_.endpoint().favours(channel_.peer())) return LinkTurns::Cost::between_servers;
+  return unsent <= kLittleToSend ? LinkTurns::Cost::little : LinkTurns::Cost::usual;
+}
+
+// Heartbeats and votes may take a few packets. They must go even while no reader sends receipts.
+bool Outflow::is_urgent(size_t unsent) {
+  return channel_.endpoint().favours(channel_.peer()) &&
+         (unsent <= kLittleToSend ||
+          (!waiting_.empty() && find(waiting_.shortest())->size() <= kLittleToSend));
+}
+
+bool Outflow::has_turn(size_t unsent) {
+  LinkTurns& link = channel_.endpoint().link_turns();
+  const bool has_little = unsent <= kLittleToSend;
+  const bool is_urgent = this->is_urgent(unsent);
+  if (link_sender_.is_linked() && !is_urgent) return false;
+  if (!has_little && !link.is_retrying(link_sender_) && !channel_.endpoint().burst_turns().admits(sender_))
+    return false;
+  return is_urgent || channel_.may_burst(link_sender_, has_little);
+}
+
+// How much the server lets this channel send now, if that is limited. It asks for more as needed.
+size_t Outflow::allowed(size_t unsent, Instant now) {
+  if (channel_.sends_ != PacketType::to_server || !channel_.takes_turns() || unsent <= kLittleToSend ||
+      is_urgent(unsent))
+    return SIZE_MAX;
+  if (!allowance_) allowance_.emplace(channel_.endpoint().favours(channel_.peer()), channel_.invited_at_);
+  if (const auto wanted = allowance_->ask(unsent, channel_.time_for_answer(now), now)) {
+    Writer out = channel_.add_frame(1 + 2 * sizeof(uint64_t));
+    write_type(out, FrameType::want).number(allowance_->granted()).number(*wanted);
+  }
+  const size_t room = allowance_->room(now);
+  if (room == 0) ask_timer_.start(allowance_->next_ask());
+  return std::min(room, SIZE_MAX / 2);
+}
+
+void Outflow::on_grant(const Frame& grant) {
+  if (!allowance_) return;
+  const Instant now = channel_.last_heard();
+  if (grant.type == FrameType::free) {
+    if (allowance_->awaits_answer(now)) rate_.resume_opening(channel_.next_packet_);
+    allowance_->on_free(grant.total, now);
+  } else {
+    const Duration patience = 2 * std::min(grant.wait, kLongestTurn) + channel_.time_for_answer(now);
+    allowance_->on_turn(grant.position, patience, now);
+    rate_.on_queued(now);
+  }
+  if (!transfers_.empty() && !pump_timer_.running()) pump_timer_.start_when_idle();
+}
+
 // Sends at most one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
 void Outflow::pump() {
   if (!has_more()) return;
+  const Instant now = channel_.now();
+  SharedLink& link = channel_.endpoint().link_turns().link();
+  if (link.wait() >= kNotableWait && channel_.takes_turns()) rate_.on_queued(now);
   const size_t window = rate_.window() * kChunkSize;
   // A small window gets small packets, since a few large ones would be too coarse a measure of the path.
   const size_t capacity = std::clamp(window / 8, kChunkSize, path_.datagram() - kChunkOverhead);
@@ -252,15 +309,24 @@ void Outflow::pump() {
   // Waits for some room in the window, because filling each small gap as it opens would break the stream into
   // ever shorter bursts.
   const size_t least = std::min({std::max(window / 8, capacity), most, unsent});
+  const size_t allowed = this->allowed(unsent, now);
+  if (allowed == 0) return;
+  is_rationed_ = allowed < unsent;
   if (load_ + least > window) return rate_.on_window_full();
-  const Instant now = channel_.now();
   if (next_burst_at_ > now + channel_.endpoint().tuning().pace_slack)
     return pump_timer_.start(next_burst_at_);
-  if (unsent > kLittleToSend && !channel_.endpoint().burst_turns().admits(sender_)) return;
-  const size_t sent = send_burst(capacity, std::min(most, window - load_) / capacity);
+  if (!has_turn(unsent)) return;
+  const size_t turn = std::max(link.turn_size(), std::min(unsent, kLittleToSend));
+  const size_t room = std::min({most, window - load_, turn + 2 * capacity, std::max(allowed, capacity)});
+  const size_t sent = send_burst(capacity, room / capacity);
+  size_t probed = 0;
   for (const size_t size :
-       path_.probes_after(sent, now, 2 * std::max(channel_.retry_time(now), rate_.shortest())))
+       path_.probes_after(sent, now, 2 * std::max(channel_.retry_time(now), rate_.shortest()))) {
     channel_.probe_size(size);
+    probed += size;
+  }
+  if (allowed != SIZE_MAX) allowance_->on_sent(sent + probed, now);
+  channel_.note_burst(link_sender_, sent + probed, cost_of(unsent));
   rate_.on_sent(in_chunks(sent), channel_.next_packet_);
   next_burst_at_ =
       std::max(next_burst_at_, now) + std::chrono::duration_cast<Duration>(rate_.spacing() * in_chunks(sent));
@@ -287,6 +353,10 @@ void Outflow::review_verdicts(const Ack& ack) {
     patience_ =
         std::clamp(ack.covers(*timed_out_) ? patience_ + 1 : patience_ / 2, kLeastPatience, kMostPatience);
     timed_out_.reset();
+  }
+  if (late_large_packet_ && late_large_packet_->packet <= ack.newest) {
+    const Flight late = *std::exchange(late_large_packet_, std::nullopt);
+    ack.covers(late.packet) ? path_.on_delivered(late.datagram_size) : note_loss(late.datagram_size);
   }
   std::erase_if(given_up_, [&](uint64_t packet) {
     if (!ack.covers(packet)) return ack.has_passed(packet);
@@ -361,7 +431,9 @@ void Outflow::watch_for_loss() {
   if (in_flight_.empty() || unanswered_probes_ >= kMostProbes) return loss_timer_.stop();
   const Instant now = channel_.now();
   // The retry time of a quiet channel may be a guess, and too short for its path.
-  const Duration first = std::max(channel_.retry_time(now), rate_.shortest() * 5 / 4) * patience_ / 4;
+  Duration first = std::max(channel_.time_for_answer(now), rate_.shortest() * 5 / 4) * patience_ / 4;
+  // The timer's repairs take no turns, so on a full link a crowd's needless ones would keep it overflowing.
+  if (rate_.is_queued(now)) first = std::max(first, 2 * channel_.endpoint().link_turns().link().round_trip());
   loss_timer_.start(now + doubled(first, unanswered_probes_,
                                   std::max(first, channel_.endpoint().tuning().longest_chunk_probe_gap)));
 }
@@ -377,7 +449,7 @@ void Outflow::probe() {
     if (!is_awaited(flight.chunk)) continue;
     ++channel_.endpoint().counters().retransmissions;
     if (unanswered_probes_ > 1) rate_.on_lost(flight.packet, in_chunks(flight.chunk.size));
-    note_loss(flight.datagram_size);
+    if (flight.datagram_size > kSafeDatagram) late_large_packet_ = flight;
     timed_out_ = flight.packet;
     return send_with_small_frames(flight.chunk);
   }

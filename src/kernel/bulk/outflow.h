@@ -14,12 +14,14 @@
 #include <optional>
 #include <string>
 
+#include "kernel/bulk/allowance.h"
 #include "kernel/bulk/burst_turns.h"
 #include "kernel/bulk/chunk_burst.h"
 #include "kernel/bulk/parity.h"
 #include "kernel/bulk/path_size.h"
 #include "kernel/bulk/rate_control.h"
 #include "kernel/bulk/send_queue.h"
+#include "kernel/link/link_turns.h"
 #include "kernel/wire/envelope.h"
 #include "kernel/wire/packet.h"
 #include "wick/loop.h"
@@ -31,6 +33,9 @@ class ChannelEnd;
 class Outflow {
  public:
   explicit Outflow(ChannelEnd& channel);
+
+  // A channel that has no more than this to send does not wait for other channels' bursts.
+  static constexpr size_t kLittleToSend = 20 << 10;
 
   // The slot must have no message here.
   void send(Ticket ticket, const Encoded& message, Urgency urgency);
@@ -44,6 +49,9 @@ class Outflow {
   void on_round_trip(Duration sample);
   void on_peer_heard();
   void on_fits(size_t datagram);
+  // For a `free` or a `turn`.
+  void on_grant(const Frame& grant);
+  void pump();
 
  private:
   static constexpr int kLeastPatience = 4;
@@ -92,7 +100,10 @@ class Outflow {
   void send_with_small_frames(Chunk chunk);
   bool add_packet(ChunkBurst& burst, uint32_t capacity, size_t most);
   size_t send_burst(uint32_t capacity, size_t most);
-  void pump();
+  LinkTurns::Cost cost_of(size_t unsent) const;
+  bool is_urgent(size_t unsent);
+  bool has_turn(size_t unsent);
+  size_t allowed(size_t unsent, Instant now);
   void note_loss(size_t datagram_size);
   void judge_flights(const Ack& ack);
   void review_verdicts(const Ack& ack);
@@ -123,8 +134,14 @@ class Outflow {
   // The timer runs for this many quarters of the retry time, and for more after each needless repair.
   int patience_ = kLeastPatience;
   std::optional<uint64_t> timed_out_;  // The packet that it last gave up.
+  // Silence says nothing of sizes, so this is judged by the next acknowledgement.
+  std::optional<Flight> late_large_packet_;
+  std::optional<Allowance> allowance_;  // For requests, once one has been long.
+  bool is_rationed_ = false;            // It has less room than there is to send.
   BurstTurns::Sender sender_{[this] { pump(); }};
+  LinkTurns::Sender link_sender_;
   Timer pump_timer_;
+  Timer ask_timer_;
   Timer loss_timer_;
 };
 

@@ -25,7 +25,7 @@ class PathSize {
   void on_delivered(size_t datagram) {
     if (datagram >= last_lost_) strikes_ = 0;
   }
-  // For the largest packet that one acknowledgement, or one silence, shows to be lost. True if the size has
+  // For the largest packet that one acknowledgement shows to be lost. True if the size has
   // fallen.
   bool on_lost(size_t datagram, Instant now);
 

@@ -35,6 +35,8 @@ constexpr Duration kFloodedRoundTrip = 30ms;
 constexpr double kWindowAfterFlood = 8;
 constexpr double kCautiousWindow = 16;
 constexpr double kLeastAfterOpening = 128;
+constexpr double kLeastWhileQueued = 64;
+constexpr Duration kQueuedMemory = 500ms;
 // A transfer that ends sooner than this would only be delayed by a drain.
 constexpr Duration kTimeBeforeDrains = 20ms;
 // A burst holds as many chunks as the pace allows in this time.
@@ -128,11 +130,12 @@ void RateControl::drain_if_due(Instant now, uint32_t server_clock) {
     drained_at_ = now - since_boundary + 2 * round_trip_;
     refilled_at_ = drained_at_ + round_trip_;
   }
-  draining_ = now < drained_at_;
+  draining_ = now < drained_at_ && !is_queued(now);
 }
 
 void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant now) {
   newest_acked_ = std::max(newest_acked_, newest_acked);
+  if (newest_acked < opening_resumed_at_) return;
   acked_since_idle_ = true;
   if (std::exchange(opening_, false))
     window_ = std::clamp(2 * opening_size_, kLeastAfterOpening, kOpeningWindow);
@@ -159,6 +162,7 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant no
       starting_ ? kLargestWindow
                 : std::max(kSureGrowth * window_, best_rate_ * ratio(path + allowed, 1ms)) + kOwnChunks;
   if (aim > window_ && window_was_full_) window_ = std::min({aim, useful, kLargestWindow});
+  if (is_queued(now)) window_ = std::max(window_, kLeastWhileQueued);
 
   round_ends_at_ = next_packet;
   delivered_ = lost_ = 0;
@@ -173,6 +177,12 @@ void RateControl::shrink(double factor) {
   forgive();
 }
 
+void RateControl::on_queued(Instant now) {
+  queued_until_ = now + kQueuedMemory;
+  window_ = std::max(window_, kLeastWhileQueued);
+  draining_ = false;
+}
+
 void RateControl::on_busy(Instant now) {
   busy_since_ = now;
   draining_ = false;
@@ -183,6 +193,13 @@ void RateControl::on_busy(Instant now) {
     opening_size_ = 0;
     window_ = kOpeningWindow;
   }
+}
+
+void RateControl::resume_opening(uint64_t next_packet) {
+  if (!starting_ || flooded_) return;
+  opening_ = true;
+  opening_resumed_at_ = next_packet;
+  window_ = std::max(window_, kOpeningWindow);
 }
 
 void RateControl::on_idle() {

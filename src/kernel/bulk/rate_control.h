@@ -46,10 +46,16 @@ class RateControl {
   void on_silence();
   // For a caller that judges loss itself, and so reports none.
   void shrink(double factor);
+  // The sender's link is full, and it shares that out itself. For a while the window has room for whole
+  // turns, whatever the delay: a smaller one would only make packets small.
+  void on_queued(Instant now);
+  bool is_queued(Instant now) const { return now < queued_until_; }
   // Nothing has been in flight for a while, so what was learnt may be out of date.
   void on_idle();
   // There is something to send, and a moment ago there was nothing.
   void on_busy(Instant now);
+  // The opening was held up before it could fill the path.
+  void resume_opening(uint64_t next_packet);
   Duration shortest() const { return shortest_ == Duration::max() ? 0ns : shortest_; }
   // The path has no room to spare.
   bool flooded() const { return flooded_ || overflowing(); }
@@ -87,11 +93,13 @@ class RateControl {
   bool opening_ = false;
   bool acked_since_idle_ = false;
   double opening_size_ = 0;
+  uint64_t opening_resumed_at_ = 0;
   uint64_t opening_ends_at_ = 0;
   uint64_t forgiven_below_ = 0;
   uint64_t next_packet_ = 0;
   uint64_t newest_acked_ = 0;
   Instant busy_since_;
+  Instant queued_until_ = Instant::min();
   bool starting_ = true;  // The window doubles until the first sign of a queue.
 
   std::optional<uint32_t> last_server_clock_;

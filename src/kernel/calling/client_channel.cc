@@ -58,6 +58,7 @@ bool ClientChannel::on_welcome(std::string_view datagram) {
   // A hello that was sent just twice has more likely met a loss than a queue.
   if (handshake_->times_sent() != 2) note_round_trip(last_heard() - greeted_at);
   handshake_.reset();
+  if (accepted->terms.invites) on_invited();
   server_.stamp = accepted->terms.stamp;
   server_.version = accepted->terms.version;
   server_.idle_life = accepted->terms.idle_life;
@@ -160,11 +161,15 @@ Duration ClientChannel::patience(Instant now) const {
   return std::max(state_.server_news.patience_with(peer(), now), now < crowd_.until ? crowd_.patience : 0ns);
 }
 
-Duration ClientChannel::time_until_lost(Instant now) const {
+Duration ClientChannel::time_for_answer(Instant now) const {
   const Duration common = std::min(3 * state_.common_delay.at(now), tuning().most_for_common_delay);
+  return std::max(retry_time(now), least_round_trip() + common);
+}
+
+Duration ClientChannel::time_until_lost(Instant now) const {
   // A server that stays behind asks for gaps. Any other delay was a passing crowd, or this process's own.
   const Duration most = pacer_.paced() ? tuning().most_for_backlog : tuning().most_after_outage;
-  return std::max({retry_time(now), common, std::min(patience(now), most)});
+  return std::max(time_for_answer(now), std::min(patience(now), most));
 }
 
 Duration ClientChannel::time_for_reply(const Exchange& exchange, Instant now) const {
@@ -228,14 +233,32 @@ RangeReader& ClientChannel::ranges() {
 }
 
 void ClientChannel::on_round_trip(Duration sample) {
-  if (ranges_) ranges_->on_round_trip(sample);
+  if (!ranges_) return;
+  ranges_->on_round_trip(sample);
+  if (ranges_->is_lightly_loaded()) state_.common_delay.add(id(), last_delay(), last_heard());
 }
 
 void ClientChannel::on_probe(size_t datagram) {
   if (ranges_) ranges_->on_probe(datagram);
 }
 
+void ClientChannel::on_queued(Duration wait) {
+  // The wait is a mean. A channel that has just had a long turn sits out several.
+  constexpr Duration kMostSlack = 250ms;
+  link_queue_ = {wait, last_heard() + 2 * wait + std::min(20ms + 8 * wait, kMostSlack)};
+}
+
 void ClientChannel::on_frame(const Frame& frame) {
+  if (frame.type == FrameType::queued) {
+    on_queued(std::min(frame.wait, kLongestTurn));
+    if (ranges_) ranges_->on_queued(link_queue_.wait);
+    return;
+  }
+  if (frame.type == FrameType::free || frame.type == FrameType::turn) {
+    if (frame.type == FrameType::turn && frame.wait >= kNotableWait)
+      takes_turns_until_ = last_heard() + 2 * std::min(frame.wait, kLongestTurn) + tuning().suspect_after;
+    return outflow().on_grant(frame);
+  }
   if (frame.is_for_reader()) return ranges_ ? ranges_->on_frame(frame) : void();
   if (frame.type == FrameType::pong) server_.stamp = frame.stamp;
   if (frame.type == FrameType::close) return on_close(frame);
@@ -253,6 +276,8 @@ void ClientChannel::on_frame(const Frame& frame) {
     case FrameType::last_parity:
       if (frame.data.size() == frame.total) return on_reply(*exchange, frame.data, nullptr);
       move_to(*exchange, Stage::entrusted);
+      // A long reply takes several turns, and is announced only once.
+      if (last_heard() < link_queue_.until) on_queued(link_queue_.wait);
       server_.last_chunk = last_heard();
       server_.last_chunks_call = exchange->begun_;
       if (!exchange->assembly_) exchange->assembly_ = std::make_unique<Assembly>(frame.total);

@@ -56,7 +56,10 @@ class ClientChannel final : public ChannelEnd {
   Duration silence() const { return liveness_.silence(); }
   std::optional<uint8_t> other_version() const { return server_.other_version; }
   uint64_t stamp() const { return server_.stamp; }
-  ProtocolVersion version() const { return server_.version; }
+  ProtocolVersion version() const override { return server_.version; }
+  LinkQueue link_queue() const { return link_queue_; }
+  // Until then, this channel's requests are waiting for turns at a server that is handing them out.
+  Instant takes_turns_until() const { return takes_turns_until_; }
   bool has_exchanges() const { return exchanges_.count > 0; }
 
   // Asks the server for a sign of life, and keeps asking for a while.
@@ -147,6 +150,8 @@ class ClientChannel final : public ChannelEnd {
   void on_probe(size_t datagram) override;
   void on_ack(const Ack& ack) override;
   void on_reply(Exchange& exchange, std::string_view bytes, const Bytes* owner);
+  Duration time_for_answer(Instant now) const override;
+  void on_queued(Duration wait);
   void on_close(const Frame& frame);
   void move_to(Exchange& exchange, Stage stage);
   void abandon(Exchange& exchange);
@@ -180,6 +185,8 @@ class ClientChannel final : public ChannelEnd {
   ClientPacer pacer_;
   List<Exchange> asking_;
   ResendRounds rounds_;
+  LinkQueue link_queue_;
+  Instant takes_turns_until_ = Instant::min();
   std::unique_ptr<RangeReader> ranges_;
 
   Instant timer_at_ = kNever;

@@ -9,6 +9,7 @@ namespace {
 
 // This bounds the loop's work for one packet. A reader's pace keeps it well below.
 constexpr size_t kMostAskedInPacket = 1 << 20;
+constexpr size_t kMostProbes = 4;
 // Less room than this in a packet is not worth a cell.
 constexpr size_t kLeastRoom = kCellHeaderSize + 64;
 
@@ -23,6 +24,14 @@ void move_bytes(RangeBytes& from, size_t& done, size_t count, Writer& out) {
 
 }  // namespace
 
+RangeAnswerer::Line::Line(RangeAnswerer& owner, LinkTurns::Cost cost)
+    : cost(cost), sender(owner.channel_.endpoint().link_turns(), [this, &owner] {
+        owner.serve(*this);
+        owner.add_news();
+      }) {}
+
+RangeAnswerer::RangeAnswerer(ChannelEnd& channel, Find find) : channel_(channel), find_(std::move(find)) {}
+
 void RangeAnswerer::on_frame(const Frame& frame) {
   if (frame.type == FrameType::ask) {
     if (const std::optional<Ask> ask = Ask::parse(Reader(frame.data))) on_ask(*ask);
@@ -32,9 +41,13 @@ void RangeAnswerer::on_frame(const Frame& frame) {
   if (frame.type == FrameType::inquiry) {
     newest_ = std::max(newest_, number);
     owes_settled_ = true;
+    told_until_ = {};
     channel_.endpoint().flush_soon(*this);
+  } else if (frame.type == FrameType::forgo) {
+    forgo(number);
   } else if (number > kSafeDatagram && number <= kMaxDatagram && affords(number)) {
-    channel_.probe_size(number);
+    if (probes_.size() < kMostProbes) probes_.push_back(number);
+    channel_.endpoint().flush_soon(*this);
   }
 }
 
@@ -43,29 +56,85 @@ bool RangeAnswerer::affords(size_t bytes) { return (asked_in_packet_ += bytes) <
 void RangeAnswerer::on_ask(const Ask& ask) {
   if (!affords(ask.query.span.size() + ask.datagram)) return;
   ++channel_.endpoint().counters().asks_answered;
-  if (working_.size() >= kMostOpenAsks || !working_.emplace(ask.serial, ask).second)
-    return answer(ask, fail(Code::busy));
+  if (open_.size() >= kMostOpenAsks || !open_.emplace(ask.serial, OpenAsk{ask, {}}).second)
+    return void(answer(ask, fail(Code::busy)));
   newest_ = std::max(newest_, ask.serial);
-  if (std::optional<Result<RangeBytes>> found = find_(ask)) {
-    working_.erase(ask.serial);
-    answer(ask, *std::move(found));
-  }
+  line_of(ask).serials.insert(ask.serial);
+  channel_.endpoint().flush_soon(*this);
+}
+
+void RangeAnswerer::forgo(uint32_t serial) {
+  const auto found = open_.find(serial);
+  if (found == open_.end() || line_of(found->second.ask).serials.erase(serial) == 0) return;
+  if (const auto& bytes = found->second.bytes)
+    channel_.on_outflow_resized(-static_cast<int64_t>(bytes->size()));
+  open_.erase(found);
 }
 
 void RangeAnswerer::finish(uint32_t serial, const Result<Message>& reply) {
-  const auto finished = working_.extract(serial);
-  if (finished.empty()) return;
-  answer(finished.mapped(),
-         reply ? Result<RangeBytes>(RangeBytes{Bytes(), reply->bulk}) : fail(reply.error().code));
+  const auto found = open_.find(serial);
+  if (found == open_.end()) return;
+  auto& [ask, bytes] = found->second;
+  if (!reply) {
+    answer(ask, fail(reply.error().code));
+    open_.erase(found);
+    return;
+  }
+  bytes = RangeBytes{Bytes(), reply->bulk};
+  channel_.on_outflow_resized(static_cast<int64_t>(bytes->size()));
+  line_of(ask).serials.insert(serial);
+  channel_.endpoint().flush_soon(*this);
 }
 
-void RangeAnswerer::answer(const Ask& ask, Result<RangeBytes> bytes) {
+void RangeAnswerer::flush() {
+  serve(awaited_);
+  serve(guesses_);
+  // A crowd's probes would overflow the link, so they go with their channels' turns.
+  if (awaited_.serials.empty() && guesses_.serials.empty()) send_probes();
+  add_news();
+}
+
+void RangeAnswerer::serve(Line& line) {
+  LinkTurns& turns = channel_.endpoint().link_turns();
+  for (size_t sent = 0; !line.serials.empty();) {
+    const bool has_waited = turns.is_retrying(line.sender);
+    if (sent >= kMostAskedInPacket) return turns.defer(line.sender);
+    if (!channel_.may_burst(line.sender, false)) return;
+    sent += take_turn(line, has_waited);
+  }
+}
+
+size_t RangeAnswerer::take_turn(Line& line, bool has_waited) {
+  const size_t turn_size = channel_.endpoint().link_turns().link().turn_size();
+  for (size_t ready = 0; ready < turn_size && !line.serials.empty();) {
+    const auto open = open_.find(line.serials.extract(line.serials.begin()).value());
+    auto& [ask, bytes] = open->second;
+    if (bytes) channel_.on_outflow_resized(-static_cast<int64_t>(bytes->size()));
+    std::optional<Result<RangeBytes>> found = bytes ? *std::move(bytes) : find_(ask);
+    if (!found) continue;
+    ready += answer(ask, *std::move(found));
+    open_.erase(open);
+  }
+  // A reader that has been told to wait is told again with its cells, which costs no packet.
+  std::optional<Duration> next_wait;
+  if (has_waited && told_until_ != Instant() && !ready_.empty()) {
+    next_wait = wait();
+    told_until_ = *next_wait > 0ns ? channel_.now() + *next_wait : Instant();
+  }
+  size_t sent = send_cells(next_wait);
+  sent += send_probes();
+  channel_.note_burst(line.sender, sent, line.cost);
+  // A tracer is timed from now, so it must not wait for the next burst to be read.
+  if (!owes_settled_) channel_.flush();
+  return sent;
+}
+
+size_t RangeAnswerer::answer(const Ask& ask, Result<RangeBytes> bytes) {
   if (!bytes || bytes->size() != ask.query.span.size()) {
     Writer out = channel_.add_frame(kNumberFrameSize);
     write_range_lead(out, FrameType::refused, kNumberFrameSize).number(ask.read);
-    return;
+    return 0;
   }
-  ready_bytes_ += bytes->size();
   if ((ask.flags & Ask::kWithParity) != 0) {
     std::string parity(ask.datagram - kCellOverhead, '\0');
     fold_into(parity, 0, bytes->head.view());
@@ -74,46 +143,59 @@ void RangeAnswerer::answer(const Ask& ask, Result<RangeBytes> bytes) {
   }
   ready_.push_back({ask, *std::move(bytes), ask.query.span.begin});
   owes_settled_ |= (ask.flags & Ask::kLossy) != 0;
-  // A burst's worth goes at once, while it is still in the processor's cache.
-  if (ready_bytes_ >= kMaxBurstBytes) send_cells();
-  if (!ready_.empty() || owes_settled_) channel_.endpoint().flush_soon(*this);
+  return ask.query.span.size();
 }
 
-void RangeAnswerer::flush() {
-  send_cells();
+size_t RangeAnswerer::send_probes() {
+  size_t sent = 0;
+  for (const size_t size : std::exchange(probes_, {})) {
+    channel_.probe_size(size);
+    sent += size;
+  }
+  return sent;
+}
+
+Duration RangeAnswerer::wait() const {
+  using enum LinkTurns::Cost;
+  if (awaited_.serials.empty() && guesses_.serials.empty()) return {};
+  const int turns = awaited_.serials.empty() ? std::to_underlying(guess) / std::to_underlying(usual) : 1;
+  return std::min(turns * channel_.endpoint().link_turns().link().wait(), kLongestTurn);
+}
+
+void RangeAnswerer::add_news() {
+  if (const Duration wait = this->wait(); wait >= kNotableWait && channel_.now() >= told_until_) {
+    told_until_ = channel_.now() + wait;
+    Writer out = channel_.add_frame(kQueuedSize);
+    ChannelEnd::write_queued(out, wait);
+  }
   if (!std::exchange(owes_settled_, false)) return;
-  add_settled();
-  channel_.flush();
-}
-
-void RangeAnswerer::add_settled() {
-  const size_t size = kSettledSize + working_.size() * sizeof(uint32_t);
+  const size_t size = kSettledSize + open_.size() * sizeof(uint32_t);
   Writer out = channel_.add_frame(size);
   write_range_lead(out, FrameType::settled, size).number(newest_);
-  for (const auto& [serial, ask] : working_) out.number(serial);
+  for (const auto& [serial, ask] : open_) out.number(serial);
+  channel_.flush();
 }
 
 // Cells are cut to fill packets, since only full ones can be followed in a burst.
-void RangeAnswerer::send_cells() {
-  if (ready_.empty()) return;
+size_t RangeAnswerer::send_cells(std::optional<Duration> wait) {
+  if (ready_.empty()) return 0;
   // Small frames have been promised the next packet number.
   channel_.flush();
-  std::ranges::sort(ready_, {}, [](const Answer& answer) {
-    return std::pair(answer.ask.serial, answer.offset != kParityOffset);
-  });
   size_t datagram = kMaxDatagram;
   for (const Answer& answer : ready_) datagram = std::min<size_t>(datagram, answer.ask.datagram);
-  const uint32_t settled = working_.empty() ? newest_ : working_.begin()->first - 1;
+  const uint32_t settled = open_.empty() ? newest_ : open_.begin()->first - 1;
   const Instant now = channel_.now();
   Endpoint& endpoint = channel_.endpoint();
   const std::span<char> room = endpoint.room_for_cells();
 
+  size_t sent = 0;
   size_t used = 0;
   size_t done = 0;
   for (auto next = ready_.begin(); next != ready_.end();) {
     char* packet = &room[used];
     const uint64_t number = channel_.write_header(packet, now);
     Writer out(packet + kFramesOffset);
+    if (wait) ChannelEnd::write_queued(out, *std::exchange(wait, std::nullopt));
     const auto left = [&] { return static_cast<size_t>(packet + datagram - kTagSize - out.position()); };
     while (next != ready_.end() && left() >= kSettledSize + kLeastRoom) {
       const size_t count = std::min(next->bytes.size() - done, left() - kSettledSize - kCellHeaderSize);
@@ -130,11 +212,13 @@ void RangeAnswerer::send_cells() {
     if (!is_last) out.zeros(left());
     used += channel_.seal(packet, number, out.position());
     channel_.earn_spare_copies(now);
-    if (is_last || used + datagram > room.size())
+    if (is_last || used + datagram > room.size()) {
+      sent += used;
       endpoint.send_cells(channel_.peer(), std::exchange(used, 0), datagram);
+    }
   }
   ready_.clear();
-  ready_bytes_ = 0;
+  return sent;
 }
 
 }  // namespace wick::kernel

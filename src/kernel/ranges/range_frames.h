@@ -49,6 +49,7 @@ inline constexpr uint32_t kParityOffset = 1U << 31;
 inline constexpr size_t kSettledSize = kRangeFrameLead + 4;
 static_assert(kSettledSize + kMostOpenAsks * sizeof(uint32_t) <= kMaxFrames);
 // refused: read (4). inquiry: the newest serial (4), for a `settled`. try_size: a size (4), for a probe.
+// forgo: the serial (4) of an ask that is no longer wanted.
 inline constexpr size_t kNumberFrameSize = kRangeFrameLead + 4;
 
 inline constexpr size_t kCellOverhead = kFramesOffset + kCellHeaderSize + kSettledSize + kTagSize;

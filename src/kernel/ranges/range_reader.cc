@@ -83,8 +83,9 @@ Result<RangeBytes> RangeReader::read(const RangeRequest& request) {
   const Duration allowed = request.deadline - started;
   for (Instant deadline = request.deadline;
        !read.ended.wait_for([&] { return read.outcome.has_value(); }, deadline);) {
-    // A read that waits for room in the window is getting nearer with each cell of the others.
-    const Instant progressed = read.is_linked() ? std::max(read.progressed, last_cell_) : read.progressed;
+    // A read that waits for room in the window or on the link is getting nearer with each cell of the others.
+    const bool waits_for_others = read.is_linked() || rate_.is_queued(channel_.now());
+    const Instant progressed = waits_for_others ? std::max(read.progressed, last_cell_) : read.progressed;
     if (request.stretch_until <= deadline || progressed + allowed <= deadline)
       return fail(Code::timeout, "the server at " + channel_.peer().text() + " did not answer in time");
     deadline = std::min(progressed + allowed, request.stretch_until);
@@ -98,7 +99,10 @@ void RangeReader::pump_soon() {
 }
 
 void RangeReader::leave_window(Flight& flight) {
-  if (std::exchange(flight.is_in_window, false)) load_ -= flight.span.size();
+  if (std::exchange(flight.is_in_window, false)) {
+    load_ -= flight.span.size();
+    if (!flight.read->request.is_awaited) guessed_load_ -= flight.span.size();
+  }
   pump_soon();
 }
 
@@ -115,6 +119,8 @@ void RangeReader::end(Read& read, Code outcome) {
       ++flight;
       continue;
     }
+    if (outcome != Code::unavailable && rate_.is_queued(channel_.now()))
+      add_number_frame(FrameType::forgo, flight->first);
     leave_window(flight->second);
     --read.flights;
     flight = flights_.erase(flight);
@@ -141,26 +147,26 @@ List<RangeReader::Read>* RangeReader::next_queue() {
   return awaited_.empty() ? nullptr : &awaited_;
 }
 
-void RangeReader::pump() {
+size_t RangeReader::fill_window(List<Read>* only, size_t most_asked, Instant now) {
   const Tuning& tuning = channel_.endpoint().tuning();
-  const Instant now = channel_.now();
   const size_t window = rate_.window() * kChunkSize;
   // A small window gets small packets, since a few large ones would be too coarse a measure of the path.
   const size_t datagram = std::clamp(window / 8, kSafeDatagram, path_.datagram());
   const size_t burst = std::max(static_cast<size_t>(link_speed_ * kBurstSeconds), 3 * datagram);
   size_t asked = 0;
-  while (List<Read>* queue = next_queue()) {
+  for (List<Read>* queue; (queue = only != nullptr ? only : next_queue()) != nullptr && !queue->empty();) {
     Read& read = queue->front();
     RangeSpan span = read.unasked.front();
-    const size_t room = window - std::min(window, load_);
+    const size_t load = only == nullptr ? load_ : only == &guessed_ ? guessed_load_ : load_ - guessed_load_;
+    const size_t room = window - std::min(window, load);
     const size_t most = std::min(room, burst);
     // Filling each small gap as it opens would break the answers into ever shorter bursts.
     if (room < std::min<size_t>({span.size(), burst, std::max(window / 4, kChunkSize)}) ||
-        flights_.size() >= kMostOpenAsks) {
+        flights_.size() >= (only == &guessed_ ? kMostOpenAsks / 2 : kMostOpenAsks)) {
       rate_.on_window_full();
       break;
     }
-    if (next_ask_at_ > now + tuning.pace_slack || asked >= kMostInPacket) {
+    if (next_ask_at_ > now + tuning.pace_slack || asked >= most_asked) {
       pump_timer_.start(std::max(now, next_ask_at_));
       break;
     }
@@ -169,11 +175,20 @@ void RangeReader::pump() {
       span.end = span.begin + std::min<size_t>(span.size(), std::max(most / cell, 1UZ) * cell);
     }
     awaited_in_a_row_ = queue == &awaited_ ? awaited_in_a_row_ + 1 : 0;
-    ask(read, span, datagram, 2 * (load_ + span.size()) <= window, now);
+    ask(read, span, datagram, only == nullptr && 2 * (load_ + span.size()) <= window, now);
     asked += span.size();
   }
+  return asked;
+}
+
+void RangeReader::pump() {
+  const Instant now = channel_.now();
+  // A server whose link is full serves guesses slowly, so they then have a window apart from awaited reads.
+  const bool is_queued = rate_.is_queued(now);
+  size_t asked = fill_window(is_queued ? &awaited_ : nullptr, kMostInPacket, now);
+  if (is_queued && asked < kMostInPacket) asked += fill_window(&guessed_, kMostInPacket - asked, now);
   if (asked == 0) return;
-  idle_at_ = next_ask_at_ + tuning.bulk_idle_after;
+  idle_at_ = next_ask_at_ + channel_.endpoint().tuning().bulk_idle_after;
   const Duration patience = 2 * std::max(channel_.retry_time(now), rate_.shortest());
   for (const size_t size : path_.probes_after(asked, now, patience))
     add_number_frame(FrameType::try_size, static_cast<uint32_t>(size));
@@ -199,6 +214,7 @@ void RangeReader::ask(Read& read, RangeSpan span, size_t datagram, bool has_room
   ask.write(channel_.add_frame(Ask::kFrameSize));
   ++channel_.endpoint().counters().asks;
   load_ += span.size();
+  if (!read.request.is_awaited) guessed_load_ += span.size();
   flights_.emplace_hint(
       flights_.end(), ask.serial,
       Flight{.read = &read,
@@ -233,7 +249,24 @@ void RangeReader::on_frame(const Frame& frame) {
     end(*read->second, Code::denied);
 }
 
+void RangeReader::on_queued(Duration wait) {
+  const Instant now = silent_since_ = channel_.last_heard();
+  unanswered_ = 0;
+  rate_.on_queued(now);
+  quiet_until_ = now + 2 * wait;
+  std::vector<Read*> impatient;
+  for (const auto& [serial, flight] : flights_) {
+    if (wait > flight.read->request.most_wait && !std::ranges::count(impatient, flight.read))
+      impatient.push_back(flight.read);
+  }
+  for (Read* read : impatient) end(*read, Code::busy);
+  if (!flights_.empty()) inquire_by(inquiry_time(flights_.rbegin()->second, now));
+  pump_soon();
+}
+
 void RangeReader::on_round_trip(Duration sample) { last_echo_ = {channel_.packets_heard_, sample}; }
+
+bool RangeReader::is_lightly_loaded() const { return load_ > 0 && load_ <= kMaxBurstBytes; }
 
 std::optional<Duration> RangeReader::take_echo() {
   if (std::exchange(last_echo_.first, 0) != channel_.packets_heard_) return std::nullopt;
@@ -317,7 +350,8 @@ void RangeReader::on_settled(Reader in) {
   auto working = in.number<uint32_t>();
   for (auto flight = flights_.begin(); flight != flights_.end() && flight->first <= newest;) {
     while (working != 0 && working < flight->first) working = in.number<uint32_t>();
-    if (flight->first == working) leave_window(flight->second);
+    // One that waits for the link stays in the window, which is all that bounds the server's backlog.
+    if (flight->first == working && channel_.last_heard() >= quiet_until_) leave_window(flight->second);
     flight->second.is_settled |= flight->first != working;
     flight = is_over(flight->second) ? land(flight) : std::next(flight);
   }
@@ -375,10 +409,10 @@ void RangeReader::learn_from(uint32_t serial, const Flight& flight) {
 // Silence
 
 Instant RangeReader::inquiry_time(const Flight& flight, Instant now) const {
-  Duration first = std::max(channel_.retry_time(now), rate_.shortest() * 5 / 4);
+  Duration first = std::max(channel_.time_for_answer(now), rate_.shortest() * 5 / 4);
   if (!channel_.endpoint().loss.lossy()) first = std::max(first, kLeastPatienceWithoutLoss);
   const Duration longest = std::max(first, channel_.endpoint().tuning().longest_chunk_probe_gap);
-  return std::max(flight.heard, flight.inquired_at) +
+  return std::max({flight.heard, flight.inquired_at, quiet_until_}) +
          doubled(first, std::max(flight.inquiries, kQuickInquiries) - kQuickInquiries, longest);
 }
 

@@ -30,7 +30,10 @@ class RangeReader {
   void give_up();
 
   void on_frame(const Frame& frame);
+  void on_queued(Duration wait);
   void on_round_trip(Duration sample);
+  // Whether it awaits cells, and too few for a queue of their own.
+  bool is_lightly_loaded() const;
   void on_probe(size_t datagram) { path_.on_fits(datagram, channel_.now()); }
 
  private:
@@ -77,6 +80,8 @@ class RangeReader {
   void enqueue(Read& read, bool is_repair);
   void end(Read& read, Code outcome);
   List<Read>* next_queue();
+  // Gives the bytes that it has asked for, from the one queue or else from both.
+  size_t fill_window(List<Read>* only, size_t most_asked, Instant now);
   void pump();
   void ask(Read& read, RangeSpan span, size_t datagram, bool has_room, Instant now);
   void add_number_frame(FrameType type, uint32_t number);
@@ -109,6 +114,7 @@ class RangeReader {
   uint32_t shrunk_at_ = 0;         // The next serial when loss last made the window shrink.
   double link_speed_ = kFastLink;  // In bytes a second, by how closely an answer's cells follow each other.
   size_t load_ = 0;                // The bytes of the flights that are in the window.
+  size_t guessed_load_ = 0;        // The part of that which nobody awaits.
   Instant next_ask_at_;
   Instant idle_at_;
   Instant last_cell_;
@@ -117,7 +123,8 @@ class RangeReader {
   // A round trip that no cell has claimed, and its packet, as `packets_heard_` counts.
   std::pair<uint64_t, Duration> last_echo_;
 
-  Instant inquiry_at_;  // While its timer runs.
+  Instant quiet_until_;  // The server has said that its next cells may take until then.
+  Instant inquiry_at_;   // While its timer runs.
   unsigned unanswered_ = 0;
   Instant silent_since_;
   Timer pump_timer_;

@@ -2,7 +2,7 @@
 //
 // Such a read is harmless to repeat, so it needs no slot, stored reply or acknowledgement. The reader *asks*
 // for a span of the answer, and the server sends it as *cells* and forgets it. The reader asks again for what
-// it lacks, and its window is the only one. Asks and cells are frames of an ordinary channel, so they share
+// it lacks. Asks and cells are frames of an ordinary channel, so they share
 // its keys and its packet numbers. See docs/internals/ranges.md.
 #pragma once
 
@@ -10,12 +10,11 @@
 #include <memory>
 #include <optional>
 
-#include "kernel/wire/wire.h"
+#include "kernel/wire/packet.h"
 #include "wick/kernel.h"
 
 namespace wick::kernel {
 
-inline constexpr ProtocolVersion kFirstVersionWithRanges = 6;
 // A chunk of a file, and its proof.
 inline constexpr uint32_t kMostRangeBytes = 260 << 10;
 
@@ -74,6 +73,14 @@ struct RangeRequest {
   bool is_awaited = true;  // The others are guesses, and go later.
   Instant deadline = kNever;
   Instant stretch_until = Instant::min();  // As in `CallOptions`.
+  // It ends as `busy` once the server says that its link is full, and a turn on it takes longer than this.
+  Duration most_wait = Duration::max();
+};
+
+struct LinkQueue {
+  Duration wait{};  // For each turn.
+  // Until then, the wait holds and explains the server's silence.
+  Instant until = Instant::min();
 };
 
 // What a real kernel offers beside `Kernel`.
@@ -86,6 +93,12 @@ class Ranges {
   // `unavailable` if there is no such channel or the server falls silent, `denied` if the server refuses for
   // any reason, and `timeout`.
   virtual Result<RangeBytes> read_range(const RangeRequest& request) = 0;
+  // What the port's server last said of its link, in answer to reads or to calls with long replies.
+  virtual LinkQueue queue_at(const Port& port) = 0;
+  // Until then, long requests to the port are waiting for turns on its server's way in.
+  virtual Instant takes_turns_until(const Port& port) = 0;
+  // Whether this kernel hands out such turns.
+  virtual bool gives_turns() = 0;
   // For a port that this kernel listens on. Null ends that, though other loops may use the source for a
   // moment longer.
   virtual void serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) = 0;

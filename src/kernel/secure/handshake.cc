@@ -12,7 +12,7 @@ constexpr size_t kPadding = kHelloSize - kFirstMessageOffset - noise::kFirstOver
 constexpr size_t kNewestOffset = kHelloSize - kPadding + sizeof(ClockReading);
 constexpr size_t kTermsSize = 17;
 constexpr size_t kWelcomeSize = kPrefixSize + sizeof(Salt) + noise::kSecondOverhead + kTermsSize;
-static_assert(kWelcomeSize <= kHelloSize);
+static_assert(kWelcomeSize + 1 <= kHelloSize);
 
 // The part of a hello between its channel and its Noise message.
 std::string heading(ProtocolVersion oldest, const Port& port) { return big_endian(oldest) + port.wire(); }
@@ -58,13 +58,13 @@ std::string ClientHandshake::hello() {
 }
 
 std::optional<ClientHandshake::Accepted> ClientHandshake::accept(std::string_view welcome) const {
-  if (welcome.size() != kWelcomeSize) return std::nullopt;
+  if (welcome.size() != kWelcomeSize && welcome.size() != kWelcomeSize + 1) return std::nullopt;
   const auto finished = initiator_.finish(welcome.substr(kPrefixSize + sizeof(Salt)),
                                           welcome.substr(kPrefixSize, sizeof(Salt)));
   if (!finished || Port::of(finished->responder) != port_) return std::nullopt;
   Reader reader(finished->payload);
   const Terms terms{reader.number<uint64_t>(), reader.number<uint32_t>() * 1ms, reader.number<ClockReading>(),
-                    reader.number<ProtocolVersion>()};
+                    reader.number<ProtocolVersion>(), !reader.rest().empty()};
   if (!versions_.contains(terms.version)) return std::nullopt;
   return Accepted{terms, finished->keys};
 }
@@ -93,17 +93,17 @@ ClockReading clock_of_hello(std::string_view hello) {
 
 std::optional<Welcome> answer_hello(const Ephemeral& ephemeral, std::string_view hello, const PortKey& key,
                                     const Terms& terms) {
-  std::array<char, kTermsSize> payload;
+  std::string payload(kTermsSize + (terms.invites ? 1 : 0), '\1');
   Writer(payload.data())
       .number(terms.stamp)
       .number(static_cast<uint32_t>(terms.idle_life / 1ms))
       .number(terms.clock)
       .number(terms.version);
-  const auto response = noise::respond(
-      prologue(heading(static_cast<ProtocolVersion>(hello[kPrefixSize]), key.port)), key, ephemeral,
-      hello.substr(kFirstMessageOffset), view_of(payload), view_of(ephemeral.salt()));
+  const auto response =
+      noise::respond(prologue(heading(static_cast<ProtocolVersion>(hello[kPrefixSize]), key.port)), key,
+                     ephemeral, hello.substr(kFirstMessageOffset), payload, view_of(ephemeral.salt()));
   if (!response) return std::nullopt;
-  std::string packet(kWelcomeSize, '\0');
+  std::string packet(kWelcomeSize - kTermsSize + payload.size(), '\0');
   write_prefix(packet.data(), PacketType::welcome, read_prefix(hello)->channel)
       .bytes(view_of(ephemeral.salt()))
       .bytes(response->second_message);

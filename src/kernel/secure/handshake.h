@@ -33,6 +33,8 @@ struct Terms {
   Duration idle_life{};  // How long it keeps a channel that it hears nothing on.
   ClockReading clock = 0;
   ProtocolVersion version = built_versions().newest;
+  // The client is free for now to send long requests without asking. A welcome says so by one more byte.
+  bool invites = false;
 };
 
 // The client's half.

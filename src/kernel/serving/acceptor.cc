@@ -6,6 +6,8 @@
 namespace wick::kernel {
 namespace {
 
+constexpr Duration kInvitationGap = 100ms;
+
 constexpr int64_t kLargeReplies = 256 << 10;
 
 class PortListener final : public Listener {
@@ -120,12 +122,22 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
   // The check of the clock then runs while the welcome and the first call are on their way.
   const Instant now = endpoint_.loop().now();
   greeted_(now);
+  const bool invites = *version >= kFirstVersionWithRanges && invite(*inbox, id, now);
   return responder_.answer({from,
                             id,
                             std::string(datagram),
                             *inbox->key(),
-                            {inbox->stamp(), limits_.channel_idle_life, reading_at(now), *version},
+                            {inbox->stamp(), limits_.channel_idle_life, reading_at(now), *version, invites},
                             now});
+}
+
+// A port has one invitation out at a time, so that a crowd of newcomers cannot flood the link.
+bool Acceptor::invite(Inbox& inbox, ChannelId id, Instant now) {
+  const auto [last, until] = inbox.invitation;
+  if (now < until && (channels_.contains(last) || responder_.is_answering(last))) return false;
+  if (endpoint_.intake_turns().link().is_crowded(nullptr, now)) return false;
+  inbox.invitation = {id, now + kInvitationGap};
+  return true;
 }
 
 // Senders that have shown their address to be real have a budget of their own, which no forger can touch.

@@ -72,6 +72,7 @@ class Acceptor {
  private:
   bool on_hello(Address from, ChannelId id, std::string_view datagram);
   bool on_sealed(Address from, ChannelId id, std::span<uint8_t> datagram);
+  bool invite(Inbox& inbox, ChannelId id, Instant now);
   bool afford_hello(Address from, ChannelId id, std::optional<Cookie> cookie);
   std::shared_ptr<Inbox> open_inbox(const Port& port) const;
   void open_channel(const HandshakeResponder::Hello& hello, Welcome welcome);

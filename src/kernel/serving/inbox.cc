@@ -89,6 +89,15 @@ void Inbox::relay(Request& request, const Origin& origin, Instant now) {
   channel.reply(origin.ticket, *kept, {queued, 0ns}, now);
 }
 
+// Its wait was for no handler, so holding other calls back would not shorten it, and the pacer is not told.
+void Inbox::reply_as_kept(uint64_t handle, const Result<Message>& kept, Instant now) {
+  const Origin origin = release(handle);
+  ++acceptor_.endpoint().counters().requests;
+  acceptor_.pacer().on_taken(origin.urgency, origin.size, std::nullopt, now);
+  if (ServerChannel* channel = acceptor_.find(origin))
+    channel->reply(origin.ticket, kept, {now - origin.arrived, 0ns}, now);
+}
+
 Request Inbox::take(uint32_t listener) {
   const auto is_newest = [&] { return listeners_.back() == listener; };
   for (;;) {

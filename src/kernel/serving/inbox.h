@@ -67,6 +67,8 @@ class Inbox {
   // It returns the reply if it has one already, and otherwise takes the request.
   using Forward = std::function<const Result<Message>*(Request& request, Instant deadline, Instant now)>;
   void open_as_relay(const PortKey& key, SharedStamp stamp, Forward forward);
+  // For a request that `forward` took, and has since found the reply to.
+  void reply_as_kept(uint64_t handle, const Result<Message>& kept, Instant now);
   void on_taken_elsewhere(uint64_t handle, Instant when, Instant now);
   // Answers every request that the listener has taken and not answered, and after the last listener all.
   void close(uint32_t listener);
@@ -87,6 +89,8 @@ class Inbox {
   void reply(uint64_t handle, Result<Message> result, std::shared_ptr<const Warrant> warrant = nullptr);
 
   std::shared_ptr<RangeSource> ranges;  // Null if the port serves none.
+  // The channel that was last invited to send at once, and when the next may be.
+  std::pair<ChannelId, Instant> invitation = {0, Instant::min()};
 
  private:
   void relay(Request& request, const Origin& origin, Instant now);

@@ -65,6 +65,9 @@ void ServerChannel::on_frame(const Frame& frame) {
       return on_chunk(frame);
     case FrameType::cancel:
       return on_cancel(frame.ticket);
+    case FrameType::want:
+      if (!intake_) intake_ = std::make_unique<Intake>(*this);
+      return intake_->on_want(frame, is_address_doubted_);
     case FrameType::ping: {
       // A ping that was already in the socket when the last pong left needs no pong of its own.
       if (arrival() < last_pong_) return;
@@ -90,6 +93,7 @@ void ServerChannel::on_message(const Frame& frame) {
 }
 
 void ServerChannel::on_chunk(const Frame& frame) {
+  if (intake_) intake_->on_chunk(frame.data.size());
   if (frame.ticket.sequence > slot_of(frame.ticket).sequence) {
     Slot& fresh = slot_of(frame.ticket);
     move_on(frame.ticket, fresh);
@@ -111,7 +115,7 @@ std::optional<Result<RangeBytes>> ServerChannel::find_range(const Ask& ask) {
   if (acceptor_.clock_check().is_settled(client_clock_.level_since())) {
     if (auto bytes = inbox_->ranges->read_at_once(endpoint().loop(), ask.query)) return *std::move(bytes);
   }
-  if (inbox_->full()) return fail(Code::busy);
+  if (inbox_->full() || !acceptor_.has_room(Ask::kFrameSize)) return fail(Code::busy);
   ++endpoint().counters().asks_handled;
   std::string query(RangeQuery::kWireSize, '\0');
   Writer out(query.data());
@@ -124,13 +128,15 @@ std::optional<Result<RangeBytes>> ServerChannel::find_range(const Ask& ask) {
                   .clock_level_since = client_clock_.level_since(),
                   .urgency = urgency,
                   .version = version_};
+  // Its wait for the link says nothing of the handlers' load.
+  const Instant now = this->now();
   const Origin origin{.channel = serial_,
                       .ticket = {kSlotOfAsks, ask.serial},
                       .size = Ask::kFrameSize,
-                      .arrived = arrival(),
+                      .arrived = now,
                       .urgency = urgency};
-  acceptor_.pacer().on_arrival({urgency, origin.size, 1, requests_in_packet_++ == 0}, last_heard());
-  if (const Result<void> queued = inbox_->push(std::move(request), origin, last_heard()); !queued)
+  acceptor_.pacer().on_arrival({urgency, origin.size, 1, requests_in_packet_++ == 0}, now);
+  if (const Result<void> queued = inbox_->push(std::move(request), origin, now); !queued)
     return fail(queued.error());
   return std::nullopt;
 }
@@ -235,6 +241,7 @@ void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtSe
   const Encoded encoded(result, inbox_->stamp(), stay, gap);
   if (slot.promised || encoded.size() > kMaxWholeMessage) {
     slot.promised = true;
+    if (encoded.size() > Outflow::kLittleToSend || has_undelivered()) say_if_queued(ticket);
     return outflow().send(ticket, encoded, slot.urgency);
   }
   const size_t capacity = slot.kept_reply.capacity();
@@ -243,6 +250,15 @@ void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtSe
   Writer out(slot.kept_reply.data());
   encoded.write(out);
   add_message(ticket, encoded.size()).bytes(slot.kept_reply);
+}
+
+// The client would otherwise take the reply's wait for a loss, and then for silence.
+void ServerChannel::say_if_queued(Ticket ticket) {
+  const Duration wait = endpoint().link_turns().link().wait();
+  if (wait < kNotableWait || version_ < kFirstVersionWithRanges) return;
+  add_ticket_frame(FrameType::working, ticket);
+  Writer out = add_frame(kQueuedSize);
+  write_queued(out, wait);
 }
 
 void ServerChannel::refuse_incomplete() {

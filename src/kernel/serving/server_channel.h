@@ -12,6 +12,7 @@
 #include "kernel/channel_end.h"
 #include "kernel/ranges/range_answerer.h"
 #include "kernel/secure/handshake.h"
+#include "kernel/serving/intake.h"
 
 namespace wick::kernel {
 
@@ -24,6 +25,7 @@ class ServerChannel final : public ChannelEnd {
                 const ClientClock& clock);
   ~ServerChannel() override;
 
+  ProtocolVersion version() const override { return version_; }
   // Until the client has proved that it has the keys, it is a stranger, and may need the welcome again.
   bool confirmed() const { return welcome_.empty(); }
   const std::string& welcome() const { return welcome_; }
@@ -73,6 +75,7 @@ class ServerChannel final : public ChannelEnd {
   void on_chunk(const Frame& frame);
   std::optional<Result<RangeBytes>> find_range(const Ask& ask);
   void on_cancel(Ticket ticket);
+  void say_if_queued(Ticket ticket);
   void repeat_answer(Ticket ticket, Slot& slot);
   void admit(Ticket ticket, std::string_view bytes, const Bytes* owner);
   void refuse(Ticket ticket, Duration least_gap = {});
@@ -96,7 +99,8 @@ class ServerChannel final : public ChannelEnd {
   bool closed_by_client_ = false;
   bool is_address_doubted_ = false;
   std::string welcome_;
-  std::unique_ptr<RangeAnswerer> ranges_;  // Made on first use.
+  std::unique_ptr<RangeAnswerer> ranges_;  // This and the next are made on first use.
+  std::unique_ptr<Intake> intake_;
 };
 
 }  // namespace wick::kernel

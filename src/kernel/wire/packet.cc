@@ -71,7 +71,28 @@ bool read_fields(Reader& reader, Frame& frame) {
     case FrameType::cell:
     case FrameType::settled:
     case FrameType::refused:
+    case FrameType::forgo:
       read_data(reader, frame);
+      return true;
+    case FrameType::want:
+      frame.granted = reader.number<uint64_t>();
+      frame.position = reader.number<uint64_t>();
+      return true;
+    case FrameType::turn:
+      frame.position = reader.number<uint64_t>();
+      frame.wait = reader.number<uint32_t>() * 1us;
+      return true;
+    case FrameType::free:
+    case FrameType::tracer:
+    case FrameType::turn_tracer:
+      frame.total = reader.number<uint32_t>();
+      return true;
+    case FrameType::receipt:
+    case FrameType::turn_receipt:
+      frame.total = reader.number<uint32_t>();
+      [[fallthrough]];
+    case FrameType::queued:
+      frame.wait = reader.number<uint32_t>() * 1us;
       return true;
   }
   return false;

@@ -10,6 +10,7 @@
 #include "kernel/bulk/parity.h"
 #include "kernel/wire/wire.h"
 #include "platform/socket.h"
+#include "wick/version.h"
 
 namespace wick::kernel {
 
@@ -94,7 +95,21 @@ enum class FrameType : uint8_t {
   cell = 16,
   settled = 17,
   refused = 18,
+  forgo = 19,  // From the reader.
+  // See kernel/link/link_window.h.
+  tracer = 20,
+  receipt = 21,
+  queued = 22,  // The server's link is full, and bulk waits this long for each turn.
+  // See kernel/serving/intake.h. The first and the last come from the client.
+  want = 23,
+  free = 24,
+  turn = 25,
+  turn_tracer = 26,
+  turn_receipt = 27,
 };
+
+// For the frames from `ask` on.
+inline constexpr ProtocolVersion kFirstVersionWithRanges = 6;
 
 inline constexpr size_t kTicketFrameSize = 7;
 inline constexpr size_t kMessageHeaderSize = kTicketFrameSize + 2;
@@ -105,6 +120,11 @@ inline constexpr size_t kChunkSize = kMaxFrames - kChunkHeaderSize;
 inline constexpr size_t kChunkOverhead = kSafeDatagram - kChunkSize;
 inline constexpr size_t kMaxSizeWithParity = 1 << 20;
 inline constexpr size_t kCloseHeaderSize = 7;
+inline constexpr size_t kQueuedSize = 5;
+// A client is granted no more than this beyond what it last knew of, so one that has gone wastes few turns.
+inline constexpr size_t kMostWanted = 2 << 20;
+// About what an idle channel sends before its first acknowledgement.
+inline constexpr size_t kLargestOpening = 1 << 20;
 
 // Probes of a path's size have numbers of their own, so that one which is too large leaves no gap.
 inline constexpr uint64_t kFirstProbe = uint64_t{1} << 63;
@@ -135,16 +155,22 @@ struct Frame {
   FrameType type{};
   Ticket ticket;  // In `close`, the slot is the first that `data` describes.
   // Chunks and parity: the size of the whole message. `close`: the number of slots. `fits`: the probe's size.
+  // Tracers and receipts: the serial. `free`: the opening.
   uint32_t total = 0;
   uint32_t offset = 0;  // For parity, that of the second cell.
   uint32_t index = 0;   // Of parity: its row times the number of stripes, plus its stripe.
   uint64_t stamp = 0;
+  uint64_t granted = 0;   // In `want`: the last position that the client has been given.
+  uint64_t position = 0;  // `want`: the one that it asks for. `turn`: the one that it is given.
+  Duration wait{};        // Receipts: in the socket. `queued` and `turn`: for a turn.
   std::string_view data;
   Ack ack;
 
   bool is_parity() const { return type == FrameType::parity || type == FrameType::last_parity; }
   bool is_bulk() const { return type == FrameType::chunk || type == FrameType::last_chunk || is_parity(); }
-  bool is_from_reader() const { return type >= FrameType::ask && type <= FrameType::try_size; }
+  bool is_from_reader() const {
+    return (type >= FrameType::ask && type <= FrameType::try_size) || type == FrameType::forgo;
+  }
   bool is_for_reader() const { return type >= FrameType::cell && type <= FrameType::refused; }
   Grid grid() const { return {total, static_cast<uint32_t>(data.size()), offset}; }
 };

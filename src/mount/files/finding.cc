@@ -75,7 +75,9 @@ Result<std::optional<Entry>> find_entry(Core& core, const Inode& parent, const s
       [&](const Client& client) { return core.committer.lookup(client, parent.entry.capability, name); }));
   if (!found.value && name == kShelfName)
     return core.read([&](const Client& client) { return open_shelf(client, parent.entry.capability); });
-  if (found.value) found.value->name = name;
+  if (!found.value) return std::nullopt;
+  found.value->name = name;
+  place_show(parent, *found.value);
   return std::move(found.value);
 }
 

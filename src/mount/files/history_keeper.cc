@@ -73,9 +73,12 @@ struct HistoryKeeper::Case {
 
   // False if the servers do not have it.
   bool save(const Client& client, Work& work, bool patient) {
+    // A tree may stay over its quota for days. Each try would store the bytes again, and the last would
+    // refill it.
     const auto patiently = [&](const auto& attempt) {
-      return retry({client.session.loop(), kRetryPause}, std::cref(attempt),
-                   [&](const Error& error) { return patient && may_pass(error); });
+      return retry({client.session.loop(), kRetryPause}, std::cref(attempt), [&](const Error& error) {
+        return patient && may_pass(error) && error.code != Code::over_quota;
+      });
     };
     if (work.late_log && patiently([&] { return work.late_log->save(client); })) {
       remedy = "it has been saved since";
@@ -100,9 +103,14 @@ struct HistoryKeeper::Case {
     return false;
   }
 
-  void save_locally(const LastResorts& resorts, const Work& work) {
-    const auto path = resorts.keep_copy(*work.draft, work.entry.name);
-    remedy += path ? "; what was written is in " + quoted_name(*path) : "; " + path.error().message;
+  // The servers still have the rest of a log, and every refused line would otherwise cost a copy of it all.
+  void save_locally(const Client& client, const LastResorts& resorts, const Work& work) {
+    std::unique_ptr<Draft> added;
+    if (work.unsaved_from > 0 && !work.is_partial && !work.is_homeless)
+      added = remains_of(client, *work.draft, work.unsaved_from).value_or(nullptr);
+    const auto path = resorts.keep_copy(added ? *added : *work.draft, work.entry.name);
+    remedy += path ? fmt::format("; what was {} is in {}", added ? "added" : "written", quoted_name(*path))
+                   : "; " + path.error().message;
   }
 
   std::string text() const { return fmt::format("{}; {}", cause, remedy); }
@@ -146,7 +154,7 @@ void HistoryKeeper::keep(const Inode& inode) {
                                       for_job = for_job_, ended = ended_]() mutable {
     if (!one->save(client, work, ended.use_count() < kMostWaiting) && work.draft &&
         (!for_job || work.is_homeless))
-      one->save_locally(resorts, work);
+      one->save_locally(client, resorts, work);
     if (!for_job) resorts.write_to_system_log(one->text());
     std::exchange(ended, nullptr)->notify_all();
   });

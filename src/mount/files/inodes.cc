@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "mount/files/writing.h"
+#include "protocol/show_names.h"
 
 namespace wick::mount {
 namespace {
@@ -40,9 +41,24 @@ void erase_value(Map& map, const Key& key, const Inode* inode) {
 }  // namespace
 
 bool is_at_or_below(const Inode& inode, const Inode& top) {
+  if (top.directory && top.directory->children.empty()) return &inode == &top;
   const Inode* above = &inode;
   while (above != nullptr && above != &top) above = above->parent.get();
   return above != nullptr;
+}
+
+void note_entered(Inode& folder) {
+  folder.directory->was_entered = true;
+  Inode* above = folder.parent.get();
+  while (above != nullptr && !std::exchange(above->directory->leads_to_entered, true))
+    above = above->parent.get();
+}
+
+void place_show(const Inode& parent, Entry& entry) {
+  if (!entry.is_show) return;
+  const Inode* top = &parent;
+  while (top->parent && top->parent->id != kRootId) top = top->parent.get();
+  entry.is_show = top->parent && top->entry.name == kShowsFolder;
 }
 
 bool Inode::unpublished() const { return writing && writing->unpublished(); }
@@ -200,6 +216,7 @@ InodeRef Inodes::find_or_add(const InodeRef& parent, const Entry& entry) {
     if (inode->directory && entry.version > inode->entry.version) inode->entry = entry;
     // A link above it may have been replaced by one with another grant.
     if (inode->directory && entry.version == inode->entry.version) inode->entry.capability = entry.capability;
+    if (inode->directory) on_found(*inode);
     return inode->shared_from_this();
   }
   return add(parent, entry);
@@ -216,6 +233,7 @@ InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
     inode->directory = std::make_unique<Directory>();
     directories_.emplace(entry.capability.object, inode.get());
   }
+  on_found(*inode);
   return inode;
 }
 
@@ -251,6 +269,8 @@ void Inodes::move(Inode& inode, const InodeRef& parent, std::string name) {
   inode.entry.name = name;
   linked_names_.note({parent, name}, inode.entry);
   parent->directory->children.emplace(std::move(name), &inode);
+  if (inode.directory && (inode.directory->was_entered || inode.directory->leads_to_entered))
+    note_entered(inode);
 }
 
 void Inodes::unlink(Inode& inode) {

@@ -50,7 +50,9 @@ struct Write {
 };
 
 // Whether the error is temporary, so that the same save may succeed later.
-inline bool may_pass(const Error& error) { return is_outage(error) || error.code == Code::no_space; }
+inline bool may_pass(const Error& error) {
+  return is_outage(error) || error.code == Code::no_space || error.code == Code::over_quota;
+}
 
 class Writing {
  public:

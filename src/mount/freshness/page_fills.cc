@@ -37,26 +37,20 @@ Descriptor clone_of(int fuse) {
   return clone && ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &fuse) == 0 ? std::move(clone) : Descriptor();
 }
 
-struct Fill {
-  uint64_t inode = 0;
-  uint64_t offset = 0;
-  std::vector<Bytes> pages;
-
-  // An error can be ignored: Linux asks for whatever it lacks.
-  void send(const Descriptor& connection) const {
-    struct {
-      fuse_out_header header;
-      fuse_notify_store_out store;
-    } lead = {{.error = FUSE_NOTIFY_STORE}, {.nodeid = inode, .offset = offset}};
-    std::vector<iovec> parts = {{&lead, sizeof lead}};
-    for (const Bytes& part : pages) {
-      parts.push_back({const_cast<char*>(part.data()), part.size()});
-      lead.store.size += part.size();
-    }
-    lead.header.len = sizeof lead + lead.store.size;
-    std::ignore = writev(connection.get(), parts.data(), static_cast<int>(parts.size()));
+// An error can be ignored: Linux asks for whatever it lacks.
+void send(const PageFills::Fill& fill, const Descriptor& connection) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } lead = {{.error = FUSE_NOTIFY_STORE}, {.nodeid = fill.inode, .offset = fill.offset}};
+  std::vector<iovec> parts = {{&lead, sizeof lead}};
+  for (const Bytes& part : fill.pages) {
+    parts.push_back({const_cast<char*>(part.data()), part.size()});
+    lead.store.size += part.size();
   }
-};
+  lead.header.len = sizeof lead + lead.store.size;
+  std::ignore = writev(connection.get(), parts.data(), static_cast<int>(parts.size()));
+}
 
 }  // namespace
 
@@ -70,10 +64,10 @@ struct PageFills::Filler {
     while (connection) {
       called.wait(lock, [this] { return stopping || !waiting.empty(); });
       if (stopping) break;
-      const Fill fill = std::move(waiting.front());
+      const std::vector<Fill> fills = std::move(waiting.front());
       waiting.pop_front();
       lock.unlock();
-      fill.send(connection);
+      for (const Fill& fill : fills) send(fill, connection);
       eventfd_write(doorbell, 1);
       lock.lock();
     }
@@ -82,38 +76,54 @@ struct PageFills::Filler {
 
   std::mutex mutex;
   std::condition_variable called;
-  std::deque<Fill> waiting;  // Each has a request of Linux's waiting for it.
+  std::deque<std::vector<Fill>> waiting;  // A thread of the node waits for each.
   bool stopping = false;
 };
 
 bool PageFills::possible() const { return ended_ < kAllOver; }
 
-void PageFills::answer(Request& request, uint64_t inode, files::Extent pages, std::vector<Bytes> bytes) {
-  for (uint64_t left = pages.size(); Bytes & part : bytes) left -= (part = part.slice(0, left)).size();
-  const Bytes first = bytes.front().slice(0, getpagesize());
-  bytes.front() = bytes.front().slice(first.size());
+void PageFills::answer(Request& request, uint64_t inode, uint64_t page, files::Extent pages,
+                       std::span<const Bytes> bytes) {
+  const auto bytes_of = [&](files::Extent wanted) {
+    std::vector<Bytes> parts;
+    for (uint64_t at = pages.begin; const Bytes& part : bytes) {
+      const files::Extent common = wanted.within({at, at + part.size()});
+      if (common.size() > 0) parts.push_back(part.slice(common.begin - at, common.size()));
+      at += part.size();
+    }
+    return parts;
+  };
+  const uint64_t next = page + getpagesize();
   // Fills take turns, and an earlier one may be waiting for this very page.
   const bool is_awaited = std::ranges::any_of(under_way_, [&](const UnderWay& other) {
-    return other.inode == inode && other.pages.begin <= pages.begin && pages.begin < other.pages.end;
+    return other.inode == inode && other.pages.begin <= page && page < other.pages.end;
   });
-  // The page stays locked until it is answered, so Linux cannot drop the file's pages in the midst of the
-  // fill.
-  if (!is_awaited && request.see_through())
-    fill(inode, {pages.begin + first.size(), pages.end}, std::move(bytes));
-  request.answer(first.view());
+  // If the page were answered first, the job would race the thread for each of the others.
+  if (!is_awaited && request.see_through()) {
+    std::vector<Fill> fills = {{inode, pages.begin, bytes_of({pages.begin, page})},
+                               {inode, next, bytes_of({next, pages.end})}};
+    std::erase_if(fills, [](const Fill& fill) { return fill.pages.empty(); });
+    push(std::move(fills));
+  }
+  request.answer_in_parts(bytes_of({page, next}));
 }
 
-void PageFills::fill(uint64_t inode, files::Extent pages, std::vector<Bytes> bytes) {
+void PageFills::push(std::vector<Fill> fills) {
   if (possible() && !filler_) start();
   if (!possible()) return;
+  ++begun_;
+  for (const Fill& fill : fills) {
+    files::Extent pages{fill.offset, fill.offset};
+    for (const Bytes& part : fill.pages) pages.end += part.size();
+    under_way_.push_back({fill.inode, pages, begun_});
+  }
   {
     const std::scoped_lock lock(filler_->mutex);
-    filler_->waiting.push_back({inode, pages.begin, std::move(bytes)});
+    filler_->waiting.push_back(std::move(fills));
   }
   filler_->called.notify_one();
-  under_way_.push_back({inode, pages, ++begun_});
   ++loop_.counter("mount_page_fills_total");
-  await_fills(inode, kNever);
+  await_fill(begun_, kNever);
 }
 
 void PageFills::start() {
@@ -130,13 +140,13 @@ void PageFills::start() {
 
 bool PageFills::outwait(uint64_t inode, Instant deadline) {
   if (before_change) before_change(inode);
-  return await_fills(inode, deadline);
-}
-
-bool PageFills::await_fills(uint64_t inode, Instant deadline) {
   uint64_t last = 0;
   for (const UnderWay& fill : under_way_) last = fill.inode == inode ? fill.number : last;
-  return ended_ >= last || progress_.wait_for([&] { return ended_ >= last; }, deadline);
+  return await_fill(last, deadline);
+}
+
+bool PageFills::await_fill(uint64_t number, Instant deadline) {
+  return ended_ >= number || progress_.wait_for([&] { return ended_ >= number; }, deadline);
 }
 
 void PageFills::stop() {

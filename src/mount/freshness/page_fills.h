@@ -3,7 +3,9 @@
 // Linux locks each page as it takes it. Another reader may hold that lock until this very mount answers it,
 // and no signal ends the wait. So the work is done by a system thread that shares no descriptors with the
 // node, on a clone of the connection. If the node is killed, Linux then still fails the requests that were in
-// hand. See journal/filling-tiles.md.
+// hand. Nothing would end a read in the background that it had yet to hand over, so the connection must have
+// none: each read belongs to a thread of the job, and ends when that is killed.
+// See journal/filling-tiles.md and journal/pushing-guesses.md.
 #pragma once
 
 #include <deque>
@@ -22,6 +24,13 @@ class Request;
 
 class PageFills {
  public:
+  // Whole pages of an inode, unless they end with it.
+  struct Fill {
+    uint64_t inode = 0;
+    uint64_t offset = 0;
+    std::vector<Bytes> pages;
+  };
+
   // The descriptor's number must stay taken for as long as this lives.
   PageFills(LinuxLoop& loop, int fuse_descriptor) : loop_(loop), fuse_(fuse_descriptor), progress_(loop) {}
   PageFills(const PageFills&) = delete;
@@ -29,9 +38,13 @@ class PageFills {
 
   // False once the thread has ended. Before 6.2, Linux clones no connection of another user namespace.
   bool possible() const;
-  // `request` is for the first of `pages`, and `bytes` begin with those. It is answered once Linux has taken
-  // the others. Nothing may change those bytes of the inode meanwhile: see `outwait`.
-  void answer(Request& request, uint64_t inode, files::Extent pages, std::vector<Bytes> bytes);
+  bool have_worked() const { return ended_ > 0 && possible(); }
+  // `request` is for `page`, which is one of `pages`, and `bytes` begin with those. It is answered once Linux
+  // has taken the others. Nothing may change those bytes of the inode meanwhile: see `outwait`.
+  void answer(Request& request, uint64_t inode, uint64_t page, files::Extent pages,
+              std::span<const Bytes> bytes);
+  // The same holds for these, which nobody has asked for. Blocks until Linux has taken them.
+  void push(std::vector<Fill> fills);
   // Call it before the inode's bytes change. Blocks until its fills from before now are over, or until the
   // deadline (false).
   bool outwait(uint64_t inode, Instant deadline = kNever);
@@ -50,9 +63,8 @@ class PageFills {
     uint64_t number = 0;
   };
 
-  bool await_fills(uint64_t inode, Instant deadline);
+  bool await_fill(uint64_t number, Instant deadline);
   void start();
-  void fill(uint64_t inode, files::Extent pages, std::vector<Bytes> bytes);
 
   LinuxLoop& loop_;
   int fuse_;

@@ -8,6 +8,7 @@
 #include "client/claims/claimant.h"
 #include "client/files/hash_tree.h"
 #include "mount/files/followers.h"
+#include "mount/files/membership.h"
 #include "mount/files/revoked_folders.h"
 #include "mount/freshness/reads_under_way.h"
 #include "mount/fuse/dots.h"
@@ -55,9 +56,7 @@ Access access_of(const fuse_file_info* file) { return access_in(file->fh); }
 // Nothing for a request that no process waits for, or that waits for another process.
 std::optional<Waits::Kind> wait_of(const Connection& connection) {
   const auto* header = reinterpret_cast<const fuse_in_header*>(connection.message().get());
-  if (header->opcode == FUSE_IOCTL &&
-      reinterpret_cast<const fuse_ioctl_in*>(header + 1)->cmd == preload::kTellOfReads)
-    return proto::Waits::BYTES;
+  if (tells_of_reads(*header)) return proto::Waits::BYTES;
   switch (header->opcode) {
     case FUSE_LOOKUP:
     case FUSE_GETATTR:
@@ -108,6 +107,12 @@ void start_even_if_fenced(fuse_req_t raw, Operation&& operation, Arguments... ar
   });
 }
 
+Result<void> check_membership(const auto& /*other*/) { return {}; }
+Result<void> check_membership(const InodeRef& inode) {
+  return inode && inode->membership ? inode->membership->check() : Result<void>();
+}
+Result<void> check_membership(const Place& place) { return check_membership(place.parent); }
+
 template <typename Operation, typename... Arguments>
 void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   if (dispatcher(raw).tree.locks.refuses(fuse_req_ctx(raw)->pid)) {
@@ -117,6 +122,9 @@ void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto until_fenced = [operation = std::forward<Operation>(operation)](
                                 Tree& tree, Request& request, const auto&... rest) -> Result<void> {
     if (tree.locks.is_fenced_thread(request.thread())) return request.refuse(EIO);
+    Result<void> is_member;
+    std::ignore = ((is_member = check_membership(rest)) && ...);
+    if (!is_member) return is_member;
     const Claimant::Operation fenceable(*tree.client.claimant,
                                         [&] { return tree.locks.is_fenced_thread(request.thread()); });
     return operation(tree, request, rest...);
@@ -202,11 +210,24 @@ bool is_from_returner(fuse_req_t raw) {
   return dispatcher(raw).tree.linux_names.is_returner(fuse_req_ctx(raw)->pid);
 }
 
+Result<void> check_overlap(Tree& /*tree*/, const auto& /*other*/) { return {}; }
+Result<void> check_overlap(Tree& tree, const Place& place) {
+  return tree.overlap.is_passage(place.parent) ? tree.overlap.refuse(place) : Result<void>();
+}
+Result<void> check_overlap(Tree& tree, const InodeRef& inode) {
+  const InodeRef& named = inode->link ? inode->link : inode;
+  if (!tree.overlap.is_passage(named) && !tree.overlap.is_passage(named->parent)) return {};
+  return tree.overlap.refuse({named->parent, named->entry.name});
+}
+
 // As `start`, for a request that may change the places and inodes among its arguments.
 template <typename Operation, typename... Arguments>
 void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
+    Result<void> within;
+    std::ignore = ((within = check_overlap(tree, rest)) && ...);
+    if (!within) return within;
     WICK_TRY(settle_names(tree, rest...));
     const auto open = tree.open_changes.begin();
     const Finally fence([&] { (fence_draft(tree, request, rest), ...); });
@@ -248,7 +269,7 @@ Result<void> hear_of_instance(Tree& tree, Request& request, const InodeRef& /*an
   return {};
 }
 
-void on_init(void* /*owner*/, fuse_conn_info* connection) {
+void on_init(void* owner, fuse_conn_info* connection) {
   // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Privacy`
   // looks at it.
   constexpr unsigned kWanted = FUSE_CAP_ASYNC_READ | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_READDIRPLUS |
@@ -256,6 +277,9 @@ void on_init(void* /*owner*/, fuse_conn_info* connection) {
                                FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
                                FUSE_CAP_IOCTL_DIR;
   connection->want = connection->capable & kWanted;
+  // See page_fills.h. Only a job's mount fills pages.
+  if ((*static_cast<std::optional<Dispatcher>*>(owner))->tree.processes.for_job())
+    connection->want &= ~FUSE_CAP_ASYNC_READ;
   connection->max_write = kMaxWrite;
   connection->max_background = kMaxBackgroundRequests;
   connection->congestion_threshold = kCongestedRequests;
@@ -369,6 +393,8 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     if (WICK_TRY(has_lost_sealed_path(tree, inode)) && !tree.retries.is_retry(request, inode.get()))
       return tree.retries.ask_for(request, inode.get());
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
+    if (tree.overlap.is_passage(inode))
+      return tree.inputs.is_lister(request.thread()) ? request.refuse(EACCES) : check_overlap(tree, inode);
     const uint64_t handle = new_handle(tree.inodes, request.thread());
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
     if (tree.inputs.is_lister(request.thread())) {
@@ -487,6 +513,8 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   };
   on.setattr = on_setattr;
   on.access = [](fuse_req_t raw, Id id, int access) {
+    // Linux asks this at every `chdir`.
+    if (inode_at(raw, id)->directory && (access & X_OK) != 0) note_entered(*inode_at(raw, id));
     start_on_path(raw, check_access, inode_at(raw, id), access);
   };
   on.readlink = [](fuse_req_t raw, Id id) {
@@ -554,6 +582,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       std::memcpy(&news, input, sizeof news);
       return start(raw, hear_of_reads, inode_at(raw, id), news);
     }
+    if (call == preload::kTellOfMapping) return start(raw, hear_of_mapping, inode_at(raw, id));
     if (call == kSaveEverything) return start(raw, save_everything);
     if (call == kConfirmLocks) return start_even_if_fenced(raw, confirm_locks, inode_at(raw, id));
     if ((call & ~kFlockBits) == kLockFolder && inode_at(raw, id)->directory)

@@ -22,6 +22,14 @@ struct Step {
   Capability directory;
 };
 
+// This saves most requests a look in /proc. A mount that users share hears of no `chdir` at all, since Linux
+// checks its modes.
+bool may_lie_above_a_process(const Tree& tree, const Directory& directory) {
+  const Directory& root = *tree.inodes.at(kRootId)->directory;
+  const bool hears_of_entering = root.was_entered || root.leads_to_entered;
+  return hears_of_entering ? directory.leads_to_entered : !directory.children.empty();
+}
+
 // Empty unless the thread works below the inode. A link has no parent of its own.
 std::vector<Step> steps_up_to(const Tree& tree, pid_t thread, const Inode& top) {
   std::vector<Step> steps;
@@ -80,7 +88,7 @@ bool climbs(Tree& tree, pid_t thread) {
 }  // namespace
 
 Result<bool> came_by_outdated_dots(Tree& tree, pid_t thread, const Inode& inode) {
-  if (!inode.directory || inode.directory->children.empty()) return false;
+  if (!inode.directory || !may_lie_above_a_process(tree, *inode.directory)) return false;
   std::vector<Step> steps = steps_up_to(tree, thread, inode);
   std::erase_if(steps, [&](const Step& step) { return is_known_to_hold(tree, step); });
   if (steps.empty() || !climbs(tree, thread)) return false;

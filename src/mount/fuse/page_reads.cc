@@ -11,14 +11,14 @@ namespace {
 bool is_plainly_saved(const Inode& inode) { return !inode.writing && !inode.follows; }
 
 // False if the request is still to be answered.
-bool answer_with_fill(Tree& tree, Request& request, Inode& inode, LinuxGuesses::Wider wider) {
+bool answer_with_fill(Tree& tree, Request& request, Inode& inode, uint64_t page, LinuxGuesses::Wider wider) {
   const File file = inode.entry.file();
   tree.inputs.read(inode, wider.pages);
   auto parts = tree.read_bytes([&](const Client& client) {
     return files::read_parts(client, file, wider.fetched.begin, wider.fetched.size());
   });
   if (!parts || !may_be_filled(inode) || inode.entry.capability != file.capability) return false;
-  tree.kernel_cache.fills().answer(request, inode.id, wider.pages, *std::move(parts));
+  tree.kernel_cache.fills().answer(request, inode.id, page, wider.pages, *parts);
   return true;
 }
 
@@ -28,14 +28,31 @@ bool may_be_filled(const Inode& inode) {
   return is_plainly_saved(inode) && !inode.superseded && !inode.was_locked && !inode.shown_size;
 }
 
+Result<void> hear_of_mapping(Tree& tree, Request& request, const InodeRef& inode) {
+  if (!may_be_filled(*inode) || !tree.inputs.reads_around(*inode)) return request.refuse(ENOTTY);
+  // Only a trial shows whether Linux lets pages be filled.
+  PageFills& fills = tree.kernel_cache.fills();
+  if (!fills.have_worked()) fills.push({});
+  if (!fills.have_worked()) return request.refuse(ENOTTY);
+  request.answer_with(fuse_ioctl_out{});
+  return {};
+}
+
 Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode, files::Extent read) {
   if (is_plainly_saved(*inode) && tree.inputs.declines(request.thread(), *inode, read))
     return request.refuse(EAGAIN);
+  // A sweep would hide from the node that the job is scanning the file.
+  const bool is_scattered =
+      inode->chunks_read && read.begin > 0 && !inode->chunks_read->overlaps({read.begin - 1, read.begin});
+  bool is_answered = false;
   if (may_be_filled(*inode) && tree.kernel_cache.fills().possible()) {
     const LinuxGuesses::Wider wider = tree.inputs.widen(request.thread(), *inode, read);
-    if (wider.pages.end > read.end && answer_with_fill(tree, request, *inode, wider)) return {};
+    is_answered =
+        wider.pages.size() > read.size() && answer_with_fill(tree, request, *inode, read.begin, wider);
   }
-  return read_file(tree, request, inode, read.begin, read.size());
+  if (!is_answered) WICK_TRY(read_file(tree, request, inode, read.begin, read.size()));
+  if (is_scattered) tree.inputs.sweep_around(*inode, read);
+  return {};
 }
 
 }  // namespace wick::mount

@@ -28,14 +28,29 @@ int refusal_by_rights(const Inode& directory) {
   return directory.entry.capability.allows(kWrite) ? 0 : EACCES;
 }
 
+int refusal_to_change(const Inode& inode) {
+  if (!inode.parent) return inode.directory ? refusal_by_rights(inode) : 0;
+  if (inode.entry.is_reserved && !inode.parent->entry.capability.allows(kDestroy)) return EACCES;
+  return refusal_by_rights(*inode.parent);
+}
+
+int refusal_to_unseat(const Place& place) {
+  const auto [first, last] = place.parent->directory->children.equal_range(place.name);
+  if (first == last) return 0;
+  const Entry& newest = std::prev(last)->second->entry;
+  if (newest.is_reserved && !place.parent->entry.capability.allows(kDestroy)) return EACCES;
+  return newest.is_show && !newest.home ? EBUSY : 0;
+}
+
 int refusal_to_change_names(Tree& tree, const Request& request, Inode& directory) {
   const int refusal = refusal_by_rights(directory);
   return refusal != 0 ? refusal : refusal_by_mode(tree, request, directory, W_OK | X_OK);
 }
 
 Result<void> check_access(Tree& tree, Request& request, const InodeRef& inode, int access) {
-  const Inode* directory = inode->directory ? inode.get() : inode->parent.get();
-  const int refusal = (access & W_OK) != 0 && directory != nullptr ? refusal_by_rights(*directory) : 0;
+  int refusal = 0;
+  if ((access & W_OK) != 0)
+    refusal = inode->directory ? refusal_by_rights(*inode) : refusal_to_change(*inode);
   return request.refuse(refusal != 0 ? refusal : refusal_by_mode(tree, request, *inode, access));
 }
 

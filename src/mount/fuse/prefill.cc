@@ -45,7 +45,13 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
 }
 
 void Prefill::closed(Tree& tree) {
-  for (const InodeRef& file : to_be_read_) tree.inputs.give_pages(tree.kernel_cache, file);
+  // Storing this much would hold the loop for longer than handing it to a helper does.
+  constexpr uint64_t kWorthAHelper = 48 << 10;
+  for (const InodeRef& file : to_be_read_) {
+    tree.inputs.give_pages(tree.kernel_cache, file);
+    if (wants_pages(*file) && file->entry.size >= kWorthAHelper && tree.inputs.pages().may_give(*file))
+      tree.inputs.pages().give(tree.kernel_cache, file, {0});
+  }
   for (const InodeRef& file : to_be_read_) {
     if (wants_pages(*file) && !give_pages(tree, *file)) return;
     // The job's own requests go first.

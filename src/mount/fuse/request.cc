@@ -41,6 +41,8 @@ int error_number(Code code) {
       return EFBIG;
     case Code::cross_grant:
       return EXDEV;
+    case Code::over_quota:
+      return EDQUOT;
     case Code::outcome_unknown:
     case Code::handler_failed:
     case Code::incomplete:

@@ -1,8 +1,11 @@
 #include "mount/prefetch/command_line.h"
 
 #include <algorithm>
+#include <charconv>
 #include <climits>
 #include <set>
+
+#include "platform/encoding.h"
 
 namespace wick::mount {
 namespace {
@@ -114,6 +117,21 @@ std::string CommandLine::without_numbers(Folders folders) const {
       each_word(argument, [&](std::string_view word) { text += folder_of(word); });
   }
   return text;
+}
+
+std::string CommandLine::numbers() const {
+  constexpr size_t kMostBytes = 64 * sizeof(uint32_t);
+  std::string numbers;
+  for (const std::string& argument : arguments) {
+    const char* end = argument.data() + argument.size();
+    for (const char* at = std::find_if(argument.data(), end, is_digit);
+         at != end && numbers.size() < kMostBytes; at = std::find_if(at, end, is_digit)) {
+      uint32_t number = UINT32_MAX;
+      at = std::from_chars(at, end, number).ptr;
+      numbers += big_endian(number);
+    }
+  }
+  return numbers;
 }
 
 std::string CommandLine::without_files() const {

@@ -42,6 +42,8 @@ struct CommandLine {
   // one shot from another.
   enum class Folders : uint8_t { changed, kept };
   std::string without_numbers(Folders folders = Folders::changed) const;
+  // Its first 64 numbers, in a form by which the frames of one job sort.
+  std::string numbers() const;
   // Equal for jobs that do the same to other files: of a file's name only the extension is left.
   std::string without_files() const;
 };

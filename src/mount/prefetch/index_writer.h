@@ -21,6 +21,7 @@ class IndexWriter {
     preload::Offset offset = 0;
     uint32_t lookups = 0;       // The lookups that had to go to FUSE since it was last complete.
     uint32_t placeholders = 0;  // Records of absent and changed names, added since those were last dropped.
+    bool has_shows = false;     // It is the root's /shows, or lies below that.
   };
 
   IndexWriter(std::unique_ptr<IndexFile> file, const Capability& root)

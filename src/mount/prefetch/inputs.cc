@@ -18,6 +18,7 @@ void Inputs::start(CommandLine command) {
     return entry != nullptr && entry->version < kFirstOwnVersion ? entry : nullptr;
   };
   prefetcher_.emplace(client_, std::move(command), caches_->profiles, prefill_, look_up_claimed);
+  prefetcher_->live().on_guess = std::bind_front(&GuessedPages::note_guess, &guessed_);
 }
 
 void Inputs::finish() {
@@ -49,7 +50,7 @@ void Inputs::give_pages(KernelCache& kernel_cache, const InodeRef& file) {
   const auto path = path_of(*file);
   if (!path) return;
   if (!file->chunks_read) file->chunks_read = std::make_shared<ChunkSet>();
-  prefetcher_->choose_pages(*path, file->entry.size, *file->chunks_read);
+  prefetcher_->choose_pages(*path, file->entry.file(), *file->chunks_read);
   pages_.give(kernel_cache, file, file->chunks_read->given);
 }
 
@@ -58,6 +59,7 @@ bool Inputs::opened(Inode& inode) {
   if (!path) return false;
   if (is_large(inode.entry.file()) && !inode.chunks_read) inode.chunks_read = std::make_shared<ChunkSet>();
   if (inode.chunks_read) {
+    guessed_.opened(inode);
     for (const uint64_t chunk : inode.chunks_read->given)
       prefetcher_->read(inode.entry.capability.object, files::Extent::of_chunk(chunk));
   }
@@ -77,6 +79,15 @@ bool Inputs::fetches_alone(const Inode& file, files::Extent read) {
   return false;
 }
 
+// Linux's own windows wake fewer threads, so this takes some sign that they will be wasted.
+bool Inputs::reads_around(const Inode& file) const {
+  const auto saved = files::OpenFile::from(file.entry.file());
+  if (!saved || !file.chunks_read) return false;
+  if (!guesses_.are_mostly_wrong() && !was_picked_over(client_.session.file_cache(), *saved)) return false;
+  file.chunks_read->is_read_around = true;
+  return true;
+}
+
 bool Inputs::declines(pid_t thread, const Inode& file, files::Extent read) {
   if (!file.chunks_read ||
       !guesses_.declines(thread, file.entry.capability.object, read, fetches_alone(file, read)))
@@ -89,8 +100,13 @@ LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent
   if (!file.chunks_read) return {read, read};
   const auto saved = files::OpenFile::from(file.entry.file());
   if (!saved) return {read, read};
-  return guesses_.widen(thread, saved->capability.object, read,
-                        limit_for_widening(client_.session.file_cache(), *saved, read));
+  const FileCache& cache = client_.session.file_cache();
+  const uint64_t object = saved->capability.object;
+  if (!file.chunks_read->is_read_around || std::cmp_not_equal(read.size(), getpagesize()))
+    return guesses_.widen(thread, object, read, limit_for_widening(cache, *saved, read));
+  const files::Extent window = window_around(cache, *saved, read);
+  if (!fetches_alone(file, {read.begin, window.end})) return guesses_.read_around(object, read, window);
+  return guesses_.widen_alone(thread, object, read, limit_for_widening(cache, *saved, read));
 }
 
 void Inputs::read_exactly(const Inode& file, files::Extent read) {
@@ -100,12 +116,19 @@ void Inputs::read_exactly(const Inode& file, files::Extent read) {
 
 void Inputs::read(const Inode& file, files::Extent read) {
   if (!file.chunks_read) return;
+  guessed_.note_read(file, read);
   const uint64_t object = file.entry.capability.object;
   // A database is opened for writing even to be read, and such reads are never declined.
   if (file.writing && !file.writing->draft) fetches_alone(file, read);
   file.chunks_read->add(read.within({0, file.entry.size}), reads_++);
   file.chunks_read->is_program |= client_.session.file_cache().patterns.is_program(object);
   if (prefetcher_) prefetcher_->read(object, read);
+}
+
+void Inputs::read_unseen(const Inode& file, files::Extent read) {
+  if (!file.chunks_read) return;
+  file.chunks_read->add(read, reads_++);
+  if (prefetcher_) prefetcher_->read(file.entry.capability.object, read, LiveProfile::Read::unseen);
 }
 
 }  // namespace wick::mount

@@ -9,6 +9,7 @@
 
 #include "mount/files/inodes.h"
 #include "mount/names/claimed_directories.h"
+#include "mount/pages/guessed_pages.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/linux_guesses.h"
 #include "mount/prefetch/page_giver.h"
@@ -18,8 +19,13 @@ namespace wick::mount {
 
 class Inputs {
  public:
-  Inputs(const Client& client, const ClaimedDirectories& claimed, JobCaches* caches, Descriptor lister)
-      : client_(client), claimed_(claimed), caches_(caches), prefill_(std::move(lister)) {}
+  Inputs(const Client& client, const ClaimedDirectories& claimed, JobCaches* caches, Descriptor lister,
+         PageFills& fills)
+      : client_(client),
+        claimed_(claimed),
+        caches_(caches),
+        prefill_(std::move(lister)),
+        guessed_(client, fills, guesses_, std::bind_front(&Inputs::read_unseen, this)) {}
 
   void start(CommandLine command);
   // For when the command has ended by itself.
@@ -39,6 +45,8 @@ class Inputs {
   PageGiver& pages() { return pages_; }
   // For a saved file that is being opened for reading. False if nothing has fetched it ahead.
   bool opened(Inode& file);
+  // For a file that the job has just mapped. True if the mount will read around its faults.
+  bool reads_around(const Inode& file) const;
   // Whether a read of a saved file into Linux's pages should be refused, as a guess that will not pay.
   bool declines(pid_t thread, const Inode& file, files::Extent read);
   // For such a read that was not refused. Adds the pages that Linux would probably ask for next, one by one.
@@ -46,9 +54,12 @@ class Inputs {
   void read(const Inode& file, files::Extent read);
   // The same for a read that is a program's own, and no guess of Linux's.
   void read_exactly(const Inode& file, files::Extent read);
+  // For a read into Linux's pages that has been answered.
+  void sweep_around(Inode& file, files::Extent read) { guessed_.sweep_around(file, read); }
 
  private:
   bool fetches_alone(const Inode& file, files::Extent read);
+  void read_unseen(const Inode& file, files::Extent read);
 
   Client client_;
   const ClaimedDirectories& claimed_;
@@ -56,6 +67,7 @@ class Inputs {
   PrefillQueue prefill_;
   PageGiver pages_{client_};
   LinuxGuesses guesses_{static_cast<size_t>(getpagesize())};
+  GuessedPages guessed_;
   uint32_t reads_ = 0;
   std::optional<Prefetcher> prefetcher_;
 };

@@ -18,13 +18,14 @@ constexpr uint64_t kLongestExtent = 8 << 20;
 // This much arrives in the time of the round trip that a second read would take.
 constexpr uint64_t kFetchedWhole = 1 << 20;
 constexpr size_t kLibrariesAtOnce = 64;
+constexpr size_t kListedTogether = 4;
 constexpr std::string_view kSearchPathVariable = "LD_LIBRARY_PATH=";
 
 }  // namespace
 
 LibraryFollower::LibraryFollower(const CommandLine& command, const PathFetcher& fetcher,
-                                 IsExpected is_expected)
-    : command_(command), fetcher_(fetcher), is_expected_(std::move(is_expected)) {
+                                 PrefillQueue& prefill, IsExpected is_expected)
+    : command_(command), fetcher_(fetcher), prefill_(prefill), is_expected_(std::move(is_expected)) {
   for (const std::string_view variable : command.environment) {
     if (!variable.starts_with(kSearchPathVariable)) continue;
     for (const auto folder : std::views::split(variable.substr(kSearchPathVariable.size()), ':'))
@@ -52,6 +53,8 @@ void LibraryFollower::follow(const std::string& path, const File& file) {
   const Result<ElfLayout> layout = ElfLayout::read_from(read);
   if (!layout) return;
   fetch_start(*open, *layout);
+  prefill_.expect(path);
+  if (starts_.size() % kListedTogether == 0) prefill_.start();
   const auto [libraries, search_path] = layout->dependencies(read).value_or(ElfLayout::Dependencies());
   const std::string_view home = folder_of(path);
   // A script may have set the search path, which then shows only in where the first libraries are found.
@@ -79,6 +82,12 @@ void LibraryFollower::fetch_start(const files::OpenFile& file, const ElfLayout& 
   std::ranges::for_each(layout.read_at_start(), add);
   bytes_ += std::min(file.size, chunks.size() * kChunkSize);
   for (const uint64_t chunk : chunks) client.session.file_cache().prefetcher.add(file, chunk, client.timeout);
+  starts_[file.capability.object] = std::move(chunks);
+}
+
+std::vector<uint64_t> LibraryFollower::start_of(uint64_t object) const {
+  const auto found = starts_.find(object);
+  return found == starts_.end() ? std::vector<uint64_t>() : found->second;
 }
 
 void LibraryFollower::add_folder(std::string_view from, std::string_view folder) {

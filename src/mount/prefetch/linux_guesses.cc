@@ -6,12 +6,10 @@
 namespace wick::mount {
 namespace {
 
-// How much Linux reads ahead, or around a fault, in a job's mount.
-constexpr uint64_t kWindow = 128 << 10;
 // Each takes about 100 bytes here.
 constexpr size_t kMostChunksNoted = 1 << 18;
 // One file that is read straight on says little about the job's others.
-constexpr uint64_t kEnoughToJudgeAJob = 16 * kWindow;
+constexpr uint64_t kEnoughToJudgeAJob = 16 * LinuxGuesses::kWindow;
 // What a trip through FUSE costs, in bytes fetched. A fill costs two.
 constexpr uint64_t kPriceOfATrip = 4 << 10;
 
@@ -22,11 +20,14 @@ bool may_be_one_folio(files::Extent read) {
 
 }  // namespace
 
+void LinuxGuesses::forget_if_full() {
+  if (chunks_noted_ < kMostChunksNoted) return;
+  *this = LinuxGuesses(page_size_);
+  has_forgotten_ = true;
+}
+
 bool LinuxGuesses::declines(pid_t thread, uint64_t object, files::Extent read, bool is_costly) {
-  if (chunks_noted_ >= kMostChunksNoted) {
-    *this = LinuxGuesses(page_size_);
-    has_forgotten_ = true;
-  }
+  forget_if_full();
   const auto found = files_.find(object);
   if (found != files_.end() && may_be_one_folio(read) && found->second.declined.overlaps(read)) {
     Record& file = found->second;
@@ -63,6 +64,13 @@ bool LinuxGuesses::declines(pid_t thread, uint64_t object, files::Extent read, b
   return true;
 }
 
+std::optional<files::Leaves> LinuxGuesses::declined_in_mapping(uint64_t object, uint64_t chunk) const {
+  const auto file = files_.find(object);
+  if (file == files_.end() || !file->second.is_mapped) return std::nullopt;
+  const auto visit = file->second.declined.visits.find(chunk);
+  return visit == file->second.declined.visits.end() ? 0 : visit->second.leaves;
+}
+
 LinuxGuesses::Wider LinuxGuesses::widen(pid_t thread, uint64_t object, files::Extent read, uint64_t limit) {
   const auto found = files_.find(object);
   if (found == files_.end() || read.size() != page_size_) return {read, read};
@@ -80,6 +88,36 @@ LinuxGuesses::Wider LinuxGuesses::widen(pid_t thread, uint64_t object, files::Ex
   if (pages.end == read.end) return {read, read};
   for (Score* score : {&score_, &file.score}) score->cost += pages.end - read.end + 2 * kPriceOfATrip;
   return {pages, likely.within({0, limit})};
+}
+
+void LinuxGuesses::note_widened(Record& file, files::Extent pages) {
+  chunks_noted_ -= file.widened.visits.size();
+  file.widened.add(pages);
+  chunks_noted_ += file.widened.visits.size();
+}
+
+LinuxGuesses::Wider LinuxGuesses::widen_alone(pid_t thread, uint64_t object, files::Extent read,
+                                              uint64_t limit) {
+  forget_if_full();
+  const uint64_t end = std::max(read.end, std::min(limit, read.begin + kWindow) / page_size_ * page_size_);
+  const files::Extent pages = runs_.widen(thread, object, read, end).within({0, end});
+  note_widened(files_[object], pages);
+  return {pages, pages};
+}
+
+LinuxGuesses::Wider LinuxGuesses::read_around(uint64_t object, files::Extent read, files::Extent window) {
+  forget_if_full();
+  Record& file = files_[object];
+  // If Linux asks for a page that it was given, it has dropped that, and probably its neighbours.
+  const bool has_dropped = file.widened.overlaps(read);
+  const auto is_lacking = [&](uint64_t offset) {
+    return has_dropped || !file.widened.overlaps({offset, offset + page_size_});
+  };
+  files::Extent pages = read;
+  while (pages.end < window.end && is_lacking(pages.end)) pages.end += page_size_;
+  while (pages.begin > window.begin && is_lacking(pages.begin - page_size_)) pages.begin -= page_size_;
+  note_widened(file, pages);
+  return {pages, pages};
 }
 
 }  // namespace wick::mount

@@ -6,6 +6,7 @@
 // page of a tile, Linux can be given the rest. See journal/parts-of-chunks.md and journal/filling-tiles.md.
 #pragma once
 
+#include <optional>
 #include <unordered_map>
 
 #include "mount/prefetch/chunk_set.h"
@@ -15,9 +16,12 @@ namespace wick::mount {
 
 class LinuxGuesses {
  public:
-  // Both begin with the read.
+  // How much Linux reads ahead, or around a fault, in a job's mount.
+  static constexpr uint64_t kWindow = 128 << 10;
+
+  // Both begin at the same place, and have the read.
   struct Wider {
-    files::Extent pages;    // Those that it adds have been declined, and Linux still lacks them.
+    files::Extent pages;    // Linux probably lacks those that it adds.
     files::Extent fetched;  // It is just the read unless pages are added.
   };
 
@@ -26,8 +30,18 @@ class LinuxGuesses {
   // For every read into Linux's pages. `is_costly` says that it would be fetched only because it was asked
   // for.
   bool declines(pid_t thread, uint64_t object, files::Extent read, bool is_costly);
+  // For the job as a whole.
+  bool are_mostly_wrong() const {
+    return score_.declined >= 4 * kWindow && score_.declined > 2 * score_.cost;
+  }
+  // The pages of a chunk that Linux keeps empty, and so will not read ahead. Nothing if no fault is known.
+  std::optional<files::Leaves> declined_in_mapping(uint64_t object, uint64_t chunk) const;
   // For a read that was not declined. Guesses at what follows it, up to `limit`.
   Wider widen(pid_t thread, uint64_t object, files::Extent read, uint64_t limit);
+  // These two take the place of the others for a mapping that Linux does not read around. The first is for a
+  // fault whose window is costly, and the second takes what it can of a window that is not.
+  Wider widen_alone(pid_t thread, uint64_t object, files::Extent read, uint64_t limit);
+  Wider read_around(uint64_t object, files::Extent read, files::Extent window);
 
  private:
   struct Score {
@@ -43,6 +57,9 @@ class LinuxGuesses {
     uint64_t last_middle = 0;  // Of a declined window of which nothing has been needed yet.
     bool is_mapped = false;
   };
+
+  void forget_if_full();
+  void note_widened(Record& file, files::Extent pages);
 
   size_t page_size_;
   RunLengths runs_;

@@ -1,54 +1,63 @@
-// Fetches the tiles that other running frames of a job's shot have read, so that the first frames, which have
-// no profile, do not each wait for every tile. See journal/live-profiles.md.
+// Makes a frame's node a mate of the others that run its shot, and fetches the tiles that their frames have
+// read. So the first frames, which have no profile, do not each wait for every tile. See
+// journal/live-profiles.md and journal/mates.md.
 //
-// It fetches only from files that the job has opened, with the job's own capabilities.
+// It fetches only from mates, and only from files that the job has opened, with the job's own capabilities.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <unordered_map>
 
-#include "client/files/open_file.h"
+#include "client/files/pool.h"
 #include "mount/prefetch/profile_store.h"
 
 namespace wick::mount {
 
 class LiveProfile {
  public:
-  LiveProfile(const Client& client, ProfileStore& profiles, std::string key);
+  // The key stands for the shot, whose frames sort by `frame`.
+  LiveProfile(const Client& client, ProfileStore& profiles, std::string_view key, std::string frame);
 
   // Neither blocks. `read` must be kept up to date by the caller.
   void opened(const File& file, std::shared_ptr<const ChunkSet> read);
-  void note_read(uint64_t object, files::Extent read);
+  // Mates are not told of a guess that the job is only taken to have read.
+  enum class Read : uint8_t { seen, unseen };
+  void note_read(uint64_t object, files::Extent read, Read how = Read::seen);
+
+  // It hears of each part as its turn comes, whether or not that must be fetched. It must not block.
+  std::function<void(const files::OpenFile& file, uint64_t chunk, files::Leaves leaves)> on_guess;
 
  private:
-  using Spot = std::pair<uint64_t, uint64_t>;  // A file's object number, and a chunk's number.
-  struct Part {
-    Spot spot;
-    files::Leaves leaves = 0;
-  };
   struct Opened {
     files::OpenFile file;
     std::shared_ptr<const ChunkSet> read;
   };
-  struct Known {
-    files::Leaves on_board = 0;  // As told by this job, or to it.
-    files::Leaves guessed = 0;   // Fetched, and not read yet.
+  struct Expected {
+    uint32_t turn = 0;
+    files::Leaves leaves = 0;
+    files::Leaves guessed = 0;  // Fetched, and not read yet.
   };
 
-  Known* known_at(const Spot& spot);
-  void keep_trading();
-  void take(const Part& part);
+  void keep_joining();
+  void keep_listening();
+  void note_hit(const files::Mates::Spot& spot, files::Leaves leaves);
+  // Whether so many bytes could be guessed now.
+  bool may_guess(uint64_t bytes);
   void keep_fetching();
 
   Client client_;
   ProfileStore& profiles_;
-  std::string key_;
-  std::unordered_map<uint64_t, Opened> opened_;
-  std::map<Spot, Known> known_;
-  std::map<Spot, files::Leaves> untold_;
-  std::deque<Part> due_;
-  std::multimap<uint64_t, Part> unopened_;  // By object.
-  size_t tiles_read_ = 0;
+  files::Pool* pool_;
+  const uint64_t shot_;
+  const std::string frame_;
+  std::shared_ptr<files::Mates> mates_;                // From the first tile on.
+  std::unordered_map<uint64_t, files::FileTag> tags_;  // By object.
+  std::unordered_map<files::FileTag, Opened> opened_;
+  std::unordered_map<files::Mates::Spot, Expected, files::Mates::SpotHasher> expected_;
+  std::multimap<uint32_t, files::TaggedPart> due_;  // By turn.
+  std::unordered_multimap<files::FileTag, files::TaggedPart> unopened_;
+  uint64_t tiles_read_ = 0;
+  int64_t position_ = 0;  // The turn that the job has reached, as its mates count.
   uint64_t bytes_read_ = 0;
   uint64_t bytes_guessed_ = 0;
   uint64_t bytes_of_hits_ = 0;

@@ -6,11 +6,13 @@
 // See journal/pages-ahead.md.
 #pragma once
 
+#include <algorithm>
 #include <unordered_map>
 #include <vector>
 
 #include "client/files/open_file.h"
 #include "mount/freshness/kernel_cache.h"
+#include "platform/linux/spare_cores.h"
 
 namespace wick::mount {
 
@@ -38,7 +40,7 @@ class PageGiver {
   Loop& loop_ = client_.session.loop();
   std::unordered_map<uint64_t, Giving> givings_;  // By inode, until they end.
   Semaphore batches_{loop_, 32};
-  Semaphore helpers_{loop_, 3};
+  Semaphore helpers_{loop_, std::clamp<size_t>(SpareCores::allowed() / 2, 3, 8)};
   Signal changed_{loop_};
   Threads threads_{loop_};
 };

@@ -35,7 +35,7 @@ Prefetcher::Prefetcher(const Client& client, CommandLine command, ProfileStore& 
       prefill_(prefill),
       fetcher_({client.session, client.login, client.timeout}, command_.roots(), std::move(claimed)),
       references_(command_, fetcher_, prefill, std::bind_front(&Prefetcher::is_expected, this)),
-      libraries_(command_, fetcher_, std::bind_front(&Prefetcher::is_expected, this)),
+      libraries_(command_, fetcher_, prefill, std::bind_front(&Prefetcher::is_expected, this)),
       ages_profiles_(client.session.loop().random_below(kRunsForEachAgeing) == 0),
       got_expectations_(client.session.loop()),
       threads_(client.session.loop()) {
@@ -157,7 +157,8 @@ bool Prefetcher::opened(const std::string& path, const Entry& entry,
   return false;
 }
 
-void Prefetcher::choose_pages(const std::string& path, uint64_t size, ChunkSet& chunks) {
+void Prefetcher::choose_pages(const std::string& path, const File& file, ChunkSet& chunks) {
+  const uint64_t size = file.size;
   const auto all = files::Extent{0, size}.chunks();
   const Profile::Use* use = expected_.contains(path) ? expected_.at(path) : nullptr;
   const auto will_be_read = [&] {
@@ -165,9 +166,14 @@ void Prefetcher::choose_pages(const std::string& path, uint64_t size, ChunkSet& 
     return !ages_profiles_ && (use->is_read_whole(size) || use->is_read_all_over(size));
   };
   chunks.given.clear();
+  std::vector<uint64_t> of_program = libraries_.start_of(file.capability.object);
   if (use != nullptr && use->is_program()) {
+    const auto known = use->chunks | std::views::keys;
+    of_program.assign(known.begin(), known.end());
+  }
+  if (!of_program.empty()) {
     chunks.is_program = true;
-    for (const uint64_t chunk : use->chunks | std::views::keys) {
+    for (const uint64_t chunk : of_program) {
       if (chunk >= all.size() || pages_for_programs_ == 0) break;
       pages_for_programs_ -= files::kChunkSize;
       chunks.given.push_back(chunk);

@@ -34,13 +34,14 @@ class Prefetcher {
   void listed(std::string folder);
   // False if no profile had expected it.
   bool opened(const std::string& path, const Entry& file, std::shared_ptr<const ChunkSet> chunks_read);
-  void read(uint64_t object, files::Extent extent) {
+  void read(uint64_t object, files::Extent extent, LiveProfile::Read how = LiveProfile::Read::seen) {
     fetcher_.note_read(object, extent);
-    live_.note_read(object, extent);
+    live_.note_read(object, extent, how);
   }
+  LiveProfile& live() { return live_; }
 
   // Sets `given` to those chunks of a large file whose pages are worth giving to Linux ahead.
-  void choose_pages(const std::string& path, uint64_t size, ChunkSet& chunks);
+  void choose_pages(const std::string& path, const File& file, ChunkSet& chunks);
   bool affords_whole(uint64_t size) { return fetcher_.affords_whole(size); }
   const AccessLog& log() const { return log_; }
   // Stops fetching, and adds this run to its profiles in the background.
@@ -73,7 +74,7 @@ class Prefetcher {
   ReferenceFollower references_;
   LibraryFollower libraries_;
   LiveProfile live_{fetcher_.client(), profiles_,
-                    ProfileStore::live_key_of(command_, fetcher_.client().login.root)};
+                    ProfileStore::live_key_of(command_, fetcher_.client().login.root), command_.numbers()};
   SequenceFollower sequences_;
   WalkFollower walks_;
   Sidecars sidecars_{command_.paths()};

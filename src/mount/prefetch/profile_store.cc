@@ -35,12 +35,9 @@ std::string ProfileStore::live_key_of(const CommandLine& command, const Capabili
   return "live " + root.wire() + command.without_numbers(CommandLine::Folders::kept);
 }
 
-std::optional<proto::LiveParts> ProfileStore::trade(std::string_view key, proto::LiveReads reads) {
-  const auto to = address(session_, key);
-  if (!to) return std::nullopt;
-  reads.set_hash(to->key.hash());
-  auto parts = proto::ProfilesStub(session_.kernel()).trade(pool_pass_, reads, to->via);
-  return parts ? std::optional(std::move(*parts)) : std::nullopt;
+Result<proto::JoinReply> ProfileStore::join(const proto::JoinRequest& request) {
+  const Addressed to = WICK_TRY(address(session_, "frames"));
+  return proto::ProfilesStub(session_.kernel()).join(pool_pass_, request, to.via);
 }
 
 Bytes ProfileStore::get_bytes(std::string_view key) {

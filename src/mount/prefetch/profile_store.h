@@ -1,4 +1,4 @@
-// A processor's way to the profiles that the servers keep. They are only hints, so nothing here can fail.
+// A processor's way to the profiles that the servers keep. They are only hints, so no job fails by them.
 #pragma once
 
 #include <array>
@@ -9,8 +9,8 @@
 #include "wick/session.h"
 
 namespace wick::proto {
-class LiveParts;
-class LiveReads;
+class JoinReply;
+class JoinRequest;
 }  // namespace wick::proto
 
 namespace wick::mount {
@@ -30,7 +30,8 @@ class ProfileStore {
   // The same for any other hint.
   Bytes get_bytes(std::string_view key);
   void put_bytes(std::string_view key, Bytes bytes);
-  std::optional<proto::LiveParts> trade(std::string_view key, proto::LiveReads reads);
+  // All shots are on one roll, so that those which share textures find each other.
+  Result<proto::JoinReply> join(const proto::JoinRequest& request);
 
  private:
   Session& session_;

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
 #include <vector>
 
@@ -33,6 +34,7 @@ class UdpSocket final : public Socket {
   UdpSocket(LinuxLoop& loop, Descriptor socket, Address address, HotSocket& hot)
       : socket_(std::move(socket)),
         address_(address),
+        errors_(loop.counter("socket_send_errors_total")),
         intake_(loop, socket_.get(), address, hot, cores_),
         lanes_(loop, cores_) {}
 
@@ -42,6 +44,7 @@ class UdpSocket final : public Socket {
   void favour(std::span<const Address> senders) override { intake_.favour(senders); }
 
   void send(Address to, std::span<const uint8_t> datagram) override {
+    if (uncounted_errors_.load(std::memory_order_relaxed) != 0) errors_ += uncounted_errors_.exchange(0);
     if (!rush_) return send_one(to, datagram);
     parcel_.labels.emplace_back(to, datagram.size());
     parcel_.bytes.insert(parcel_.bytes.end(), datagram.begin(), datagram.end());
@@ -73,8 +76,14 @@ class UdpSocket final : public Socket {
  private:
   void send_one(Address to, std::span<const uint8_t> datagram) {
     const sockaddr_in target = to_linux(to);
-    sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&target),
-           sizeof target);
+    if (sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&target),
+               sizeof target) < 0)
+      note_error();
+  }
+
+  // It may run on a lane. Probes are meant to be too large at times.
+  void note_error() {
+    if (errno != EMSGSIZE) ++uncounted_errors_;
   }
 
   void send_parcel(const Parcel& parcel) {
@@ -89,8 +98,11 @@ class UdpSocket final : public Socket {
       ++count;
     }
     // A datagram that cannot be sent is skipped, so that the rest are still sent.
-    for (int sent = 0; sent < count;)
-      sent += std::max(sendmmsg(socket_.get(), &messages[sent], count - sent, 0), 1);
+    for (int sent = 0; sent < count;) {
+      const int taken = sendmmsg(socket_.get(), &messages[sent], count - sent, 0);
+      if (taken < 0) note_error();
+      sent += std::max(taken, 1);
+    }
   }
 
   // False if the kernel, the route or the device does not segment.
@@ -102,11 +114,16 @@ class UdpSocket final : public Socket {
     cmsghdr* option = CMSG_FIRSTHDR(&message);
     *option = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
     std::memcpy(CMSG_DATA(option), &size, sizeof size);
-    return sendmsg(socket_.get(), &message, 0) >= 0 || errno == EAGAIN || errno == ENOBUFS;
+    if (sendmsg(socket_.get(), &message, 0) >= 0) return true;
+    if (errno != EAGAIN && errno != ENOBUFS) return false;
+    note_error();
+    return true;
   }
 
   Descriptor socket_;
   Address address_;
+  int64_t& errors_;
+  std::atomic<int64_t> uncounted_errors_ = 0;
   SpareCores cores_;
   UdpIntake intake_;
   bool rush_ = false;

@@ -13,6 +13,10 @@ constexpr uint64_t kHeaderBytes = 66;    // Ethernet, IPv4 and UDP.
 constexpr size_t kMostWaiting = 20'000;  // This many small datagrams fit in a socket's 16 MB.
 constexpr size_t kMostInTurn = 256;
 
+Duration time_to_carry(uint64_t size, uint64_t bytes_per_second) {
+  return Duration(static_cast<int64_t>(1e9 * size / bytes_per_second));
+}
+
 }  // namespace
 
 class NetworkCard::BoundSocket final : public Socket {
@@ -82,16 +86,37 @@ void NetworkCard::send(Address from, Address to, std::span<const uint8_t> bytes)
   const uint64_t context = wires_.digest + loop_.now().time_since_epoch().count() + to.packed();
   wires_.digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), context);
 
+  const std::optional<Duration> wait = wait_for_uplink(bytes.size() + kHeaderBytes);
   const auto found = wires_.cards.find(to.ip);
-  if (found == wires_.cards.end() || !reaches(*found->second)) return;
+  if (!wait || found == wires_.cards.end() || !reaches(*found->second)) return;
   const auto own_mtu = wires_.conditions.mtu_into.find(found->second->ip());
   if (bytes.size() + 28 >
       (own_mtu != wires_.conditions.mtu_into.end() ? own_mtu->second : wires_.conditions.mtu))
     return;
   if (wires_.conditions.drops != nullptr && wires_.conditions.drops(bytes)) return;
   if (wires_.random.chance(wires_.conditions.loss)) return;
-  found->second->accept(from, to, bytes);
-  if (wires_.random.chance(wires_.conditions.duplicate)) found->second->accept(from, to, bytes);
+  found->second->accept(from, to, bytes, *wait);
+  if (wires_.random.chance(wires_.conditions.duplicate)) found->second->accept(from, to, bytes, *wait);
+}
+
+std::optional<Duration> NetworkCard::wait_for_uplink(uint64_t size) {
+  const auto found = wires_.conditions.uplinks.find(ip_);
+  if (found == wires_.conditions.uplinks.end()) return 0ns;
+  const Instant now = loop_.now();
+  while (!departures_.empty() && departures_.front() <= now) departures_.pop_front();
+  if (departures_.size() >= found->second.queue_packets) {
+    ++loop_.counter("uplink_drops_total");
+    return std::nullopt;
+  }
+  Instant free = departures_.empty() ? now : departures_.back();
+  if (const Duration longest = found->second.longest_stall; longest > 0ns) {
+    while (free >= stall_ends_) {
+      stall_begins_ = std::max(stall_ends_, now - 1s) + Duration(wires_.random.below(longest.count()));
+      stall_ends_ = stall_begins_ + Duration(wires_.random.below(longest.count()));
+    }
+    if (free >= stall_begins_) free = stall_ends_;
+  }
+  return departures_.emplace_back(free + time_to_carry(size, found->second.bytes_per_second)) - now;
 }
 
 bool NetworkCard::reaches(const NetworkCard& other) const {
@@ -99,26 +124,27 @@ bool NetworkCard::reaches(const NetworkCard& other) const {
   return partitioned_ == other.partitioned_ || (wires_.one_way && !partitioned_);
 }
 
-void NetworkCard::accept(Address from, Address to, std::span<const uint8_t> bytes) {
+void NetworkCard::accept(Address from, Address to, std::span<const uint8_t> bytes, Duration wait) {
   const Network& conditions = wires_.conditions;
   Random& random = wires_.random;
-  const auto time_to_carry = [&](uint64_t size) {
-    return Duration(static_cast<int64_t>(1e9 * size / conditions.link_bytes_per_second));
-  };
   const Instant now = loop_.now();
   const uint64_t size = bytes.size() + kHeaderBytes;
   if (paused_) bytes_while_paused_ += size;
   std::vector<Packet>& queue = queues_[like_linux_ && std::ranges::count(favoured_, from) == 0 ? 1 : 0];
-  if (link_free_ - now > time_to_carry(conditions.link_queue_bytes) ||
+  if (link_free_ - now > time_to_carry(conditions.link_queue_bytes, conditions.link_bytes_per_second) ||
       bytes_while_paused_ > conditions.link_queue_bytes || (like_linux_ && queue.size() >= kMostWaiting)) {
     ++loop_.counter("link_drops_total");
     return;
   }
-  link_free_ = std::max(link_free_, now) + time_to_carry(size);
+  link_free_ = std::max(link_free_, now) + time_to_carry(size, conditions.link_bytes_per_second);
 
   // Jitter alone keeps packets in order, as a switch does.
   Instant arrival = link_free_ + conditions.delay + Duration(random.below(conditions.jitter.count()));
   last_arrival_ = arrival = std::max(arrival, last_arrival_);
+  if (wait > 0ns) {
+    Instant& last = last_from_uplinks_[from.ip];
+    last = arrival = std::max(arrival + wait, last);
+  }
   if (random.chance(conditions.reorder))
     arrival += Duration(random.below((2 * conditions.delay + 1ms).count()));
 

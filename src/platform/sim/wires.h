@@ -4,6 +4,8 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
+#include <optional>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -57,7 +59,9 @@ class NetworkCard {
   static bool arrives_later(const Packet& a, const Packet& b);
   void send(Address from, Address to, std::span<const uint8_t> bytes);
   bool reaches(const NetworkCard& other) const;
-  void accept(Address from, Address to, std::span<const uint8_t> bytes);
+  // Nothing if its queue is full.
+  std::optional<Duration> wait_for_uplink(uint64_t size);
+  void accept(Address from, Address to, std::span<const uint8_t> bytes, Duration wait);
   Instant next_arrival() const;
   void deliver();
 
@@ -70,8 +74,13 @@ class NetworkCard {
   bool paused_ = false;
   bool like_linux_ = false;
   uint64_t bytes_while_paused_ = 0;
+  std::deque<Instant> departures_;  // Of the packets that wait for the uplink.
+  Instant stall_begins_;
+  Instant stall_ends_;
   Instant link_free_;
   Instant last_arrival_;
+  std::unordered_map<uint32_t, Instant>
+      last_from_uplinks_;  // The same, by sender, with its own queue's wait.
   uint64_t next_order_ = 0;
   std::unordered_map<uint64_t, BoundSocket*> sockets_;
   std::vector<Address> favoured_;

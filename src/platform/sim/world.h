@@ -17,6 +17,14 @@ namespace wick::sim {
 
 class MemoryDisk;
 
+// A machine's way out, behind a queue that drops when full. A packet that is lost later has used it too.
+struct Uplink {
+  uint64_t bytes_per_second = 0;
+  uint64_t queue_packets = 0;
+  // It stalls for up to this long, after running for up to as long, as a tunnel does that loses its core.
+  Duration longest_stall{};
+};
+
 // Chances are from 0 to 1, for each packet.
 struct Network {
   double loss = 0;
@@ -30,6 +38,7 @@ struct Network {
   size_t mtu = 1500;                         // Larger packets vanish.
   std::map<uint32_t, size_t> mtu_into = {};  // By address, for the machines that differ.
   bool (*drops)(std::span<const uint8_t> datagram) = nullptr;
+  std::map<uint32_t, Uplink> uplinks = {};  // By address. Other machines send at any speed.
 };
 
 class Machine {

@@ -16,6 +16,15 @@ constexpr Duration kPatienceWithLaggard = 3s;
 void LogRetention::trim(uint64_t applied, Instant now) {
   allowance_ = host_.limits.kept_log_bytes;
   if (awaits_laggard(now)) allowance_ += kCatchUpFactor * allowance_ / std::max<size_t>(host_.laggards, 1);
+  const Log& log = raft_.log();
+  const uint64_t held = std::min(raft_.held_by_all(), log.last().index);
+  if (held < log.base().index || log.bytes_after(held) > usual_allowance() / 2) {
+    uint64_t through = log.base().index;
+    while (through < std::min(applied, raft_.commit()) && log.bytes_after(through) > allowance_) ++through;
+    archive_.keep_through(through);
+  } else {
+    archive_.release();
+  }
   raft_.trim(applied, allowance_);
 }
 

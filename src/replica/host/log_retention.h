@@ -1,6 +1,7 @@
 // How much of its log a member keeps after applying it, so that others can catch up without a snapshot.
 #pragma once
 
+#include "replica/host/log_archive.h"
 #include "replica/host/member_context.h"
 #include "replica/raft/raft.h"
 
@@ -8,9 +9,11 @@ namespace wick::replica {
 
 class LogRetention {
  public:
-  LogRetention(const MemberContext& host, Raft& raft) : host_(host), raft_(raft) {}
+  LogRetention(const MemberContext& host, Raft& raft, LogArchive& archive)
+      : host_(host), raft_(raft), archive_(archive) {}
 
-  // Sets the allowance afresh, and drops the applied entries that exceed it.
+  // Sets the allowance afresh, and drops the applied entries that exceed it. Those that somebody lacks are
+  // archived.
   void trim(uint64_t applied, Instant now);
   uint64_t allowance() const { return allowance_; }
   uint64_t usual_allowance() const { return host_.limits.kept_log_bytes; }
@@ -23,6 +26,7 @@ class LogRetention {
 
   const MemberContext& host_;
   Raft& raft_;
+  LogArchive& archive_;
   uint64_t allowance_ = host_.limits.kept_log_bytes;
 };
 

@@ -3,25 +3,12 @@
 namespace wick::replica {
 namespace {
 
-constexpr size_t kPartBytes = 256 << 10;
 constexpr size_t kEntriesInTurn = 128;
 constexpr Duration kFetchGap = 200ms;
 // In units of the log that is kept in memory. It makes 32 GiB, or nine hours at the brake's lowest rate.
 constexpr uint64_t kMostSpooled = 1024;
 
 }  // namespace
-
-Result<LogPart> read_committed(const Raft& raft, Position after) {
-  if (after.index < raft.log().base().index || !raft.log().holds(after))
-    return fail(Code::not_found, "the source no longer has those entries");
-  LogPart part;
-  uint64_t index = after.index;
-  for (size_t bytes = 0; index < raft.commit() && bytes < kPartBytes;)
-    bytes += (*part.add_entries() = raft.log().at(++index)).ByteSizeLong();
-  part.set_term(raft.term());
-  part.set_last(index >= raft.commit());
-  return part;
-}
 
 LogSpool::LogSpool(MemberContext& host, GroupId group, ServerId source, uint32_t generation)
     : host_(host),
@@ -30,30 +17,46 @@ LogSpool::LogSpool(MemberContext& host, GroupId group, ServerId source, uint32_t
       prefix_(state_prefix(group, generation)),
       fetcher_(host.loop) {}
 
-void LogSpool::follow(const Applied& snapshot) {
-  if (std::exchange(following_, true)) return;
-  LogPosition after;
-  after.set_group(group_);
-  after.set_term(snapshot.term());
-  after.set_index(snapshot.index());
-  fetcher_.spawn([this, after] { unless_damaged([&] { fetch(after); }); });
+void LogSpool::begin_after(const Applied& state) {
+  if (parts_ > 0) return;
+  after_.set_group(group_);
+  after_.set_term(state.term());
+  after_.set_index(state.index());
 }
 
-void LogSpool::fetch(LogPosition after) {
-  bool has_all = true;
-  for (uint64_t bytes = 0; bytes < kMostSpooled * host_.limits.kept_log_bytes;) {
-    if (has_all) host_.loop.sleep_for(kFetchGap);
-    const Result<LogPart> part = host_.peers.read_log(source_, after);
-    if (part ? part->era() != host_.era : part.error().code == Code::not_found) return;
-    has_all = !part || part->last();
-    if (!part || part->entries().empty()) continue;
-    std::string stored = part->SerializeAsString();
-    bytes += stored.size();
-    host_.store.write({{prefix_ + big_endian(parts_), std::move(stored)}});
-    ++parts_;
-    after.set_term(part->entries().rbegin()->term());
-    after.set_index(after.index() + part->entries_size());
+Result<void> LogSpool::fetch_all(const Applied& state, const std::function<bool()>& is_wanted) {
+  begin_after(state);
+  while (is_wanted()) {
+    if (WICK_TRY(fetch_part())) return {};
   }
+  return fail(Code::exists, "the log got there first");
+}
+
+void LogSpool::follow(const Applied& snapshot) {
+  if (std::exchange(following_, true)) return;
+  begin_after(snapshot);
+  fetcher_.spawn([this] {
+    unless_damaged([&] {
+      for (Result<bool> has_all = true; has_all || has_all.error().code != Code::not_found;) {
+        if (has_all.value_or(true)) host_.loop.sleep_for(kFetchGap);
+        has_all = fetch_part();
+      }
+    });
+  });
+}
+
+Result<bool> LogSpool::fetch_part() {
+  if (bytes_ >= kMostSpooled * host_.limits.kept_log_bytes) return fail(Code::not_found, "the spool is full");
+  const LogPart part = WICK_TRY(host_.peers.read_log(source_, after_));
+  if (part.era() != host_.era) return fail(Code::not_found, "the source is in another era");
+  if (part.entries().empty()) return true;
+  std::string stored = part.SerializeAsString();
+  bytes_ += stored.size();
+  host_.store.write({{prefix_ + big_endian(parts_), std::move(stored)}});
+  ++parts_;
+  after_.set_term(part.entries().rbegin()->term());
+  after_.set_index(after_.index() + part.entries_size());
+  return part.last();
 }
 
 void LogSpool::apply_to(GroupState& state, const std::function<bool()>& is_wanted) {

@@ -28,6 +28,7 @@ void Member::start() {
   server_.raise_stamp(applied());
   threads_.spawn([this] { unless_damaged([&] { applier_.run(); }); });
   threads_.spawn([this] { unless_damaged([&] { snapshots_.run(); }); });
+  threads_.spawn([this] { unless_damaged([&] { archive_.run(); }); });
   threads_.spawn([this] { unless_damaged([&] { digests_.run(); }); });
   threads_.spawn([this] { governor_.run(); });
   advance();
@@ -38,6 +39,7 @@ void Member::withdraw() {
   raft_.forget(host_.loop.now());
   advance();
   threads_.cancel();
+  archive_.release();
   const Semaphore::Held alone = state_.lock();
   state_.withdraw();
 }
@@ -127,6 +129,7 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
                     snapshots_.copying(), host_.unheard.count(now, host_.placement, host_.peers)});
   if (disk_.stalled() && raft_.role() != Raft::Role::leader) server_.release_callers();
   raft_.tick(now);
+  if (disk_full) archive_.give_up();
   retention_.trim(applied(), now);
   advance();
 }

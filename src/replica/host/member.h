@@ -30,6 +30,7 @@ class Member final : public Group {
   Result<void> read(const std::function<Result<void>(View&)>& reader) override;
   Result<void> read_stale(const std::function<Result<void>(View&)>& reader) override;
   bool leading() const override { return tenure_.leading(); }
+  uint64_t term() const override { return tenure_.term(); }
   ProtocolVersion version() const override { return host_.version.in_force(); }
   LeaseTable& leases() override { return tenure_.leases(); }
   Result<void> require_room() const override;
@@ -51,6 +52,7 @@ class Member final : public Group {
   Raft& raft() { return raft_; }
   Disputes& disputes() { return disputes_; }
   Digests& digests() { return digests_; }
+  LogArchive& archive() { return archive_; }
   // Call it after every change to `raft`.
   void advance();
   void wake_applier() { applier_.wake(); }
@@ -97,7 +99,8 @@ class Member final : public Group {
   GroupState state_{host_.loop, host_.store, id_, host_.limits};
   Digests digests_{host_, id_, raft_, state_, [this] { advance(); }};
   DiskHealth disk_;
-  LogRetention retention_{host_, raft_};
+  LogArchive archive_{host_, id_, raft_, [this] { snapshots_.sweep_soon(); }};
+  LogRetention retention_{host_, raft_, archive_};
   SnapshotFetcher snapshots_{host_, id_, raft_, state_, [this] { advance(); }};
   LeaderNews news_{host_, id_, raft_};
   Tenure tenure_{host_.loop, raft_, news_};

@@ -33,6 +33,8 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
     return fail(Code::too_large, "a change may be at most 8 MiB");
   tenure_.changed().wait_for([&] { return !held(); });
   if (!tenure_.serving()) return tenure_.not_here();
+  if (options.term && options.term != tenure_.term())
+    return fail(Code::busy, "the group has had another leader meanwhile");
   // Commands hold parts of requests, so a later client's could otherwise stop every member.
   if (const auto unknown = state_.find_unknown_in(command, next_version())) {
     ++loop_.counter("replica_commands_refused_total");

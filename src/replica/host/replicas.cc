@@ -384,8 +384,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   Result<LogPart> read_log(Call& /*call*/, const LogPosition& after) override {
     if (after.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
-    LogPart part = WICK_TRY(read_committed(members_[after.group()]->raft(), {after.term(), after.index()}));
-    part.set_era(era());
+    const uint64_t asked_in = era();
+    Result<LogPart> part = fail(Code::unavailable, "the server's store is not ready");
+    unless_damaged([&] { part = members_[after.group()]->archive().read({after.term(), after.index()}); });
+    if (part) part->set_era(asked_in);
     return part;
   }
 

@@ -32,8 +32,9 @@ struct GroupStatus {
 // The defaults suit every cluster. Tests shrink them, to reach rare paths soon.
 struct ReplicaLimits {
   uint64_t log_file_bytes = 16 << 20;  // Written to one of the log's two files before turning to the other.
-  uint64_t kept_log_bytes = 32 << 20;  // In memory, for each group. A member further behind gets a snapshot.
-  size_t cache_bytes = 128 << 20;      // For recently read keys.
+  uint64_t kept_log_bytes = 32 << 20;  // In memory, for each group.
+  uint64_t archived_log_bytes = 2ULL << 30;  // On disk. A member further behind than both gets a snapshot.
+  size_t cache_bytes = 128 << 20;            // For recently read keys.
   Duration reply_lifetime = 5min;
   size_t replies = 200'000;                             // For each group.
   std::optional<VersionRange> versions = std::nullopt;  // As in `KernelLimits`.

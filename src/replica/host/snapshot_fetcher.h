@@ -1,10 +1,12 @@
-// Copies a group's state from another server whenever its member has fallen too far behind, and erases the
-// keys that a copy has left unused. One thread does both, so that erasing never meets a copy in progress.
+// Whenever a member has fallen too far behind for the log in memory, this copies the entries that it lacks
+// from another server, or failing that the group's whole state. It also erases the keys that a copy has left
+// unused. One thread does both, so that erasing never meets a copy in progress.
 #pragma once
 
 #include <functional>
 
 #include "replica/host/group_state.h"
+#include "replica/host/log_spool.h"
 #include "replica/host/member_context.h"
 #include "replica/raft/raft.h"
 
@@ -27,7 +29,12 @@ class SnapshotFetcher {
   bool copying() const { return copying_; }
 
  private:
-  Result<void> install(ServerId source);
+  uint32_t free_generation() const;
+  Result<void> catch_up(ServerId source);
+  Result<void> replay(ServerId source, const std::function<bool()>& is_needless);
+  Result<void> install(ServerId source, const std::function<bool()>& is_needless);
+  // Needs the state's lock.
+  void finish(LogSpool& spool, uint64_t source_term, const std::function<bool()>& is_needless);
 
   MemberContext& context_;
   GroupId group_;

@@ -140,6 +140,8 @@ class Raft {
 
   // Frees the entries that are applied and saved, but keeps up to `most_bytes` for members that lag.
   void trim(uint64_t applied, uint64_t most_bytes);
+  // As far as the leader knows, every member has the entries up to this one.
+  uint64_t held_by_all() const { return held_by_all_; }
   // The server to copy a snapshot from, or 0. The host calls `restore` once that is on disk.
   ServerId snapshot_source() const { return snapshot_source_; }
   void restore(Position applied, const Members& members, Terms terms, uint64_t source_term, Instant now);

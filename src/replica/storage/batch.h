@@ -20,6 +20,7 @@ namespace wick::replica {
 std::string applied_key(GroupId group);
 std::string group_prefix(GroupId group);
 std::string state_prefix(GroupId group, uint32_t generation);
+inline constexpr char kArchiveSpace = 'l';
 inline constexpr char kMachineSpace = 'm';
 inline constexpr char kReplySpace = 'r';
 inline constexpr char kTermSpace = 't';

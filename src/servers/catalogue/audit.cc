@@ -37,6 +37,7 @@ Audit::Audit(ServerContext& context, Holdings& holdings, Restorer& restorer, Rep
       ledger_(context.kernel()),
       threads_(loop_) {
   threads_.spawn([this] { run(); });
+  threads_.spawn([this] { follow_drops(); });
 }
 
 Via Audit::via(GroupId group) const { return context_.to_group(group, loop_.now() + kCallTime); }
@@ -57,17 +58,21 @@ void Audit::run() {
       changed_.wait_for([&] { return is_hurried(); }, std::min(end, loop_.now() + kRestAfterTrouble));
     } while (!is_hurried() && has_checked() && loop_.now() < end);
     ++rounds_begun_;
-
-    // Just after the clock has started or jumped, it does not tell how old earlier receipts are. Counting on
-    // from their own stamps does, so a server that keeps restarting still erases.
-    const uint64_t now = is_steady() ? holdings_.stamp_now() : inherited_time();
-    // A failure only puts off erasing. An idle server commits nothing, since all its stamps are below the
-    // horizon already.
-    // Hurried rounds may come twice a second, so they commit nothing until it would pass some blob's stamp.
-    const uint64_t to_pass = is_hurried() ? std::max(horizon_, std::min(oldest_unexpired_, now)) : horizon_;
-    if (now > to_pass + kReceiptLife.count() && horizon_ <= holdings_.newest_stamp())
-      std::ignore = raise_horizon(now - kReceiptLife.count());
+    // Hurried rounds may come twice a second.
+    advance_horizon(/*sparingly=*/is_hurried());
   }
+}
+
+// Sparingly, it commits nothing until that would pass some blob's stamp.
+void Audit::advance_horizon(bool sparingly) {
+  // Just after the clock has started or jumped, it does not tell how old earlier receipts are. Counting on
+  // from their own stamps does, so a server that keeps restarting still erases.
+  const uint64_t now = is_steady() ? holdings_.stamp_now() : inherited_time();
+  const uint64_t to_pass = sparingly ? std::max(horizon_, std::min(oldest_unexpired_, now)) : horizon_;
+  // A failure only puts off erasing. An idle server commits nothing, since all its stamps are below the
+  // horizon already.
+  if (now > to_pass + kReceiptLife.count() && horizon_ <= holdings_.newest_stamp())
+    std::ignore = raise_horizon(now - kReceiptLife.count());
 }
 
 // It stops once the shelves have changed, since what is lacking then may be more urgent.
@@ -155,14 +160,16 @@ Result<void> Audit::raise_horizon(uint64_t stamp) {
     WICK_TRY(ledger_.raise_horizon(context_.keys.server_pass(), horizon, via(group)));
     return {};
   }));
-  horizon_ = horizon.stamp();
+  horizon_ = std::max(horizon_, horizon.stamp());
   return {};
 }
 
 // A listing is final only once the group refuses the receipts of earlier runs.
 Result<proto::CopiesPage> Audit::page_of(GroupId group, const proto::CopiesRequest& request) {
   while (true) {
-    auto page = WICK_TRY(ledger_.list_copies(context_.keys.server_pass(), request, via(group)));
+    const auto ask =
+        request.blobs().empty() ? &proto::LedgerStub::list_copies : &proto::LedgerStub::find_copies;
+    auto page = WICK_TRY((ledger_.*ask)(context_.keys.server_pass(), request, via(group)));
     if (page.run() == holdings_.run()) return page;
     proto::NewRun run;
     run.set_server(context_.self);
@@ -172,10 +179,7 @@ Result<proto::CopiesPage> Audit::page_of(GroupId group, const proto::CopiesReque
   }
 }
 
-Result<Audit::Listing> Audit::list_from(const std::string& from) {
-  proto::CopiesRequest request;
-  request.set_server(context_.self);
-  request.set_from(from);
+Result<Audit::Listing> Audit::list(const proto::CopiesRequest& request) {
   Listing listing;
   WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
     const proto::CopiesPage page = WICK_TRY(page_of(group, request));
@@ -193,9 +197,26 @@ Result<Audit::Listing> Audit::list_from(const std::string& from) {
   return listing;
 }
 
+// If the wall clock was set back, a fresh blob is below the horizon. Its receipt will be renewed from it.
+bool Audit::may_be_fresh(const Seal& seal) const {
+  return !is_steady() && holdings_.is_by_wall_clock(seal.stamp);
+}
+
+Result<void> Audit::erase_if_unwanted(Shelf& shelf, const Seal& seal, bool is_listed, uint64_t horizon) {
+  repairer_.note_listing(seal.blob.id, is_listed);
+  if (is_listed || seal.stamp >= horizon || may_be_fresh(seal) || !shelf.has_shown_points)
+    return holdings_.release_if_idle(shelf, seal, is_listed);
+  WICK_TRY(holdings_.erase(shelf, seal));
+  loop_.yield();
+  return {};
+}
+
 // Returns where the next page starts; empty after the last.
 Result<std::string> Audit::compare_page(const std::string& from, Findings& findings) {
-  Listing listing = WICK_TRY(list_from(from));
+  proto::CopiesRequest request;
+  request.set_server(context_.self);
+  request.set_from(from);
+  Listing listing = WICK_TRY(list(request));
   const auto in_page = [&](const BlobId& blob) {
     return listing.next.empty() || view_of(blob) < listing.next;
   };
@@ -214,22 +235,14 @@ Result<std::string> Audit::compare_page(const std::string& from, Findings& findi
     if (!in_page(blob)) continue;
     holdings_.note_stamp(seal.stamp);
     if (seal.stamp >= listing.horizon) oldest_unexpired_ = std::min(oldest_unexpired_, seal.stamp);
-    // If the wall clock was set back, a fresh blob is below the horizon. Its receipt will be renewed from it.
-    const bool may_be_fresh = !is_steady() && holdings_.is_by_wall_clock(seal.stamp);
-    if (!may_be_fresh) inherit(seal.stamp);
+    if (!may_be_fresh(seal)) inherit(seal.stamp);
     if (found.contains(blob) && findings.doubled.size() < kMaxListed) findings.doubled.push_back(blob);
     found.insert(listing.files.extract(blob));
     const auto listed = found.find(blob);
-    repairer_.note_listing(blob, listed != found.end());
     if (listed != found.end() && shelf->retiring && findings.homeless.size() < kMaxListed &&
         shelves_.most_room(Need::ordinary) <= room_for_blob(seal.blob.size))
       findings.homeless.push_back(listed->second);
-    if (listed != found.end() || seal.stamp >= listing.horizon || may_be_fresh || !shelf->has_shown_points) {
-      WICK_TRY(holdings_.release_if_idle(*shelf, seal, listed != found.end()));
-    } else {
-      WICK_TRY(holdings_.erase(*shelf, seal));
-      loop_.yield();
-    }
+    WICK_TRY(erase_if_unwanted(*shelf, seal, listed != found.end(), listing.horizon));
   }
   for (const auto& [blob, file] : listing.files) {
     if (!in_page(blob)) break;

@@ -5,6 +5,9 @@
 // server's receipts. Then the groups list the server's blobs. A blob whose stamp is below the horizon, and
 // which no group lists, can never become part of a file here. That holds even if one upload has been
 // committed several times over, so files may share a blob.
+//
+// A survey of everything is paced, and may take hours. So the groups also say which copies they have dropped,
+// and the same steps are taken for those alone.
 #pragma once
 
 #include "servers/storage/records.wick.h"
@@ -40,6 +43,9 @@ class Audit {
   };
 
   void run();
+  void follow_drops();
+  Result<void> hear_of_drops(GroupId group);
+  Result<void> check_dropped(const proto::CopiesRequest& request);
   void act_on(Findings findings);
   void fetch_meanwhile();
   Result<void> list_lacking(GroupId group, std::vector<uint64_t>& files);
@@ -47,9 +53,14 @@ class Audit {
   bool is_steady() const;
   uint64_t inherited_time() const;
   void inherit(uint64_t stamp);
+  void advance_horizon(bool sparingly);
   Result<void> raise_horizon(uint64_t stamp);
   Result<proto::CopiesPage> page_of(GroupId group, const proto::CopiesRequest& request);
-  Result<Listing> list_from(const std::string& from);
+  // From the request's first blob on, or for just those that it names.
+  Result<Listing> list(const proto::CopiesRequest& request);
+  bool may_be_fresh(const Seal& seal) const;
+  // The seal must have been read after the listing.
+  Result<void> erase_if_unwanted(Shelf& shelf, const Seal& seal, bool is_listed, uint64_t horizon);
   Result<std::string> compare_page(const std::string& from, Findings& findings);
   Result<Findings> survey();
   Via via(GroupId group) const;
@@ -71,6 +82,8 @@ class Audit {
   uint64_t rounds_begun_ = 0;
   uint64_t rounds_ended_ = 0;
   uint64_t rounds_wanted_ = 0;
+  std::map<GroupId, uint64_t> drops_heard_;  // Up to this log index.
+  std::map<BlobId, int> dropped_;            // With how often each has been too new to go.
   Signal changed_{loop_};
   Threads threads_;
 };

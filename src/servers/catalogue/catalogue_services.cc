@@ -8,6 +8,7 @@
 #include "servers/catalogue/third_copies.h"
 #include "servers/common/authors.h"
 #include "servers/common/callers.h"
+#include "servers/common/fences.h"
 #include "servers/common/pass_check.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
@@ -15,11 +16,14 @@
 namespace wick::files {
 namespace {
 
-constexpr size_t kCopiesPerPage = 256;
 constexpr int kHoldsPerTurn = 256;
 
-proto::CatalogueCommand command_by(const Call& call, const Group& group) {
+Result<proto::CatalogueCommand> command_by(const Call& call, const Group& group, Salvage& salvage) {
   proto::CatalogueCommand command;
+  if (!call.message.body.empty() && is_open(Gate::fenced_instances, group.version())) {
+    WICK_TRY(salvage.await_common_keys());
+    *command.mutable_fences() = fences_of(WICK_TRY(origin_in(call)));
+  }
   if (auto author = author_of(call); author && is_open(Gate::authors, group.version()))
     *command.mutable_by() = *std::move(author);
   return command;
@@ -37,13 +41,14 @@ proto::FileAtGeneration subject_of(const Call& call) {
 }  // namespace
 
 FileObjects::FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier,
-                         Salvage& salvage)
+                         Salvage& salvage, const LooseFiles& loose_files)
     : FileCatalogueService(context.keys.mint()),
       context_(context),
       group_(group),
       reclaimer_(reclaimer),
       carrier_(carrier),
-      salvage_(salvage) {}
+      salvage_(salvage),
+      loose_files_(loose_files) {}
 
 Result<proto::FileRecord> FileObjects::record_of(uint64_t file) {
   return group_.query([&](View& view) {
@@ -78,14 +83,14 @@ Result<proto::Info> FileObjects::info(Call& call) {
 }
 
 Result<proto::Granted> FileObjects::revoke(Call& call) {
-  proto::CatalogueCommand command = command_by(call, group_);
+  proto::CatalogueCommand command = WICK_TRY(command_by(call, group_, salvage_));
   *command.mutable_revoke() = subject_of(call);
   command.mutable_revoke()->set_skipped(WICK_TRY(skipped_numbers(group_)));
   return commit_to_catalogue<proto::Granted>(group_, command, &call);
 }
 
 Result<proto::Nothing> FileObjects::destroy(Call& call) {
-  proto::CatalogueCommand command = command_by(call, group_);
+  proto::CatalogueCommand command = WICK_TRY(command_by(call, group_, salvage_));
   *command.mutable_destroy() = subject_of(call);
   return commit_to_catalogue(group_, command, &call);
 }
@@ -93,7 +98,12 @@ Result<proto::Nothing> FileObjects::destroy(Call& call) {
 Result<proto::FileDescription> FileObjects::create(Call& call, const proto::UploadProof& proof) {
   WICK_TRY(group_.require_room());
   WICK_TRY(salvage_.await_common_keys());
+  const uint64_t owner = sequence_of(call.object());
+  // A job's log is kept in any case, since it may be all that says why the job failed.
+  const bool is_log = proof.provisional() && call.pass && kind_of(call.pass->object) == ObjectKind::pool_pass;
+  if (!is_log) WICK_TRY(loose_files_.require_room(call, owner));
   proto::CatalogueCommand command;
+  if (is_open(Gate::totals, group_.version())) command.set_owner(owner);
   *command.mutable_create() = WICK_TRY(busy_if_silent(carrier_.admit(proof, call.message.bulk)));
   command.mutable_create()->set_provisional(proof.provisional());
   return commit_to_catalogue<proto::FileDescription>(group_, command, &call);
@@ -196,11 +206,19 @@ Result<proto::Nothing> Ledger::raise_horizon(Call& /*call*/, const proto::Horizo
 
 Result<proto::CopiesPage> Ledger::list_copies(Call& /*call*/, const proto::CopiesRequest& request) {
   return group_.query([&](View& view) -> Result<proto::CopiesPage> {
-    proto::CopiesPage page = files::list_copies(view, request.server(), request.from(), kCopiesPerPage);
-    // The server erases only what is below every group's horizon.
-    if (may_lack_records(view)) page.set_horizon(0);
-    return page;
+    return files::list_copies(view, request.server(), request.from(), kCopiesPerPage);
   });
+}
+
+Result<proto::CopiesPage> Ledger::find_copies(Call& /*call*/, const proto::CopiesRequest& request) {
+  if (std::cmp_greater(request.blobs_size(), kCopiesPerPage))
+    return fail(Code::too_large, "too many blobs in one call");
+  return group_.query(
+      [&](View& view) -> Result<proto::CopiesPage> { return files::find_copies(view, request); });
+}
+
+Result<proto::DroppedPage> Ledger::list_dropped(Call& /*call*/, const proto::DroppedRequest& request) {
+  return group_.query([&](View& view) -> Result<proto::DroppedPage> { return dropped_.list(view, request); });
 }
 
 Result<proto::FileRecord> Ledger::describe(Call& /*call*/, const proto::FileReference& request) {

@@ -15,7 +15,8 @@ namespace wick::files {
 
 class FileObjects : public proto::FileCatalogueService {
  public:
-  FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier, Salvage& salvage);
+  FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier, Salvage& salvage,
+              const LooseFiles& loose_files);
 
   bool owns(uint64_t object) const override { return kind_of(object) == ObjectKind::file; }
 
@@ -38,14 +39,17 @@ class FileObjects : public proto::FileCatalogueService {
   Reclaimer& reclaimer_;
   Carrier& carrier_;
   Salvage& salvage_;
+  const LooseFiles& loose_files_;
 };
 
 class Ledger : public proto::LedgerService {
  public:
-  Ledger(ServerContext& context, Group& group, Debts& debts, Salvage& salvage, UsageSurvey& survey)
+  Ledger(ServerContext& context, Group& group, const DroppedCopies& dropped, Debts& debts, Salvage& salvage,
+         UsageSurvey& survey)
       : LedgerService(context.keys.mint()),
         context_(context),
         group_(group),
+        dropped_(dropped),
         debts_(debts),
         salvage_(salvage),
         survey_(survey) {}
@@ -60,6 +64,8 @@ class Ledger : public proto::LedgerService {
   Result<proto::Nothing> drop_reference(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> raise_horizon(Call& call, const proto::Horizon& request) override;
   Result<proto::CopiesPage> list_copies(Call& call, const proto::CopiesRequest& request) override;
+  Result<proto::CopiesPage> find_copies(Call& call, const proto::CopiesRequest& request) override;
+  Result<proto::DroppedPage> list_dropped(Call& call, const proto::DroppedRequest& request) override;
   Result<proto::FileRecord> describe(Call& call, const proto::FileReference& request) override;
   Result<proto::HolderTotals> totals(Call& call, const proto::Departures& request) override;
   Result<proto::Surplus> relieve(Call& call, const proto::Surplus& request) override;
@@ -67,6 +73,7 @@ class Ledger : public proto::LedgerService {
 
   ServerContext& context_;
   Group& group_;
+  const DroppedCopies& dropped_;
   Debts& debts_;
   Salvage& salvage_;
   UsageSurvey& survey_;

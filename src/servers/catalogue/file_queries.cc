@@ -2,6 +2,7 @@
 #include "protocol/record.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/salvage.h"
 
 namespace wick::files {
 namespace {
@@ -21,6 +22,14 @@ std::vector<uint64_t> page_of_files(View& view, const std::string& prefix, const
   return files;
 }
 
+proto::CopiesPage empty_page(View& view, ServerId server) {
+  proto::CopiesPage page;
+  page.set_run(run_of(view, server));
+  // The server erases only what is below every group's horizon.
+  if (!may_lack_records(view)) page.set_horizon(number_at(view, horizon_key(server)));
+  return page;
+}
+
 }  // namespace
 
 uint64_t run_of(View& view, ServerId server) { return number_at(view, run_key(server)); }
@@ -37,7 +46,7 @@ bool has_reference(View& view, uint64_t file, const proto::FileRecord& record, R
 }
 
 proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from, size_t limit) {
-  proto::CopiesPage page;
+  proto::CopiesPage page = empty_page(view, server);
   const std::string prefix = copies_key(server);
   // Any number of files may share a blob, so the scan starts again after a blob that has a second one.
   for (std::string begin = prefix + std::string(from); !begin.empty();) {
@@ -56,8 +65,19 @@ proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from
       return true;
     });
   }
-  page.set_run(run_of(view, server));
-  page.set_horizon(number_at(view, horizon_key(server)));
+  return page;
+}
+
+proto::CopiesPage find_copies(View& view, const proto::CopiesRequest& request) {
+  proto::CopiesPage page = empty_page(view, request.server());
+  for (const std::string& blob : request.blobs()) {
+    const std::string prefix = copies_key(request.server()) + blob;
+    view.scan(prefix, prefix_end(prefix), [&](std::string_view key, std::string_view) {
+      page.add_blobs(blob);
+      page.add_files(file_ending(key));
+      return false;
+    });
+  }
   return page;
 }
 

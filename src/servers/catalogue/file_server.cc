@@ -37,8 +37,8 @@ struct GroupCatalogue {
         placer(context, group, survey),
         carrier(context, group, survey),
         salvage(context, group, reclaimer),
-        objects(context, group, reclaimer, carrier, salvage),
-        ledger(context, group, debts, salvage, survey),
+        objects(context, group, reclaimer, carrier, salvage, table.loose_files),
+        ledger(context, group, table.dropped(), debts, salvage, survey),
         census(context, group, reclaimer) {
     group.add_machine(MachineId::catalogue, table, schema_of<proto::CatalogueCommand>);
     group.add_service(objects);
@@ -87,6 +87,9 @@ class HostedFiles : public FileServer, private Catalogue {
   }
 
   Catalogue& catalogue() override { return *this; }
+  LooseFiles& loose_files(GroupId group) override {
+    return groups_.at(group - kFirstNameGroup)->table.loose_files;
+  }
 
   ShortFiles files_short_of_copies() override {
     const Instant deadline = loop_.now() + kFirstCheckWait;

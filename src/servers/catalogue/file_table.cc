@@ -12,6 +12,7 @@
 #include "servers/catalogue/salvage.h"
 #include "servers/common/authors.h"
 #include "servers/common/callers.h"
+#include "servers/common/fences.h"
 #include "servers/common/first_generation.h"
 
 namespace wick::files {
@@ -102,7 +103,17 @@ void take_payment(Transaction& transaction, const proto::Debts& payment) {
     transaction.put(key, big_endian(std::max(taken, payment.debts().rbegin()->index())));
 }
 
-void remove_file(Transaction& transaction, uint64_t file, const proto::FileRecord& record) {
+void count_if_loose(Transaction& transaction, const proto::FileRecord& record, bool present) {
+  if (!record.bare() || record.owner() == 0) return;
+  const std::string key = std::string(kLooseKeys) + big_endian(record.owner());
+  const std::string sums = transaction.get(key).value_or(std::string(2 * sizeof(uint64_t), '\0'));
+  const uint64_t sign = present ? 1 : UINT64_MAX;
+  transaction.put(key, big_endian(get_big_endian<uint64_t>(sums.data()) + sign * record.size()) +
+                           big_endian(get_big_endian<uint64_t>(&sums[sizeof(uint64_t)]) + sign));
+}
+
+void remove_file(Transaction& transaction, DroppedCopies& dropped, uint64_t file,
+                 const proto::FileRecord& record) {
   std::vector<std::string> keys{record_key(file)};
   if (record.orphaned_at() != 0) keys.push_back(orphan_key(record.orphaned_at(), file));
   if (record.carried()) keys.push_back(carried_key(file));
@@ -114,7 +125,11 @@ void remove_file(Transaction& transaction, uint64_t file, const proto::FileRecor
                      });
   }
   for (const std::string& key : keys) transaction.erase(key);
+  count_if_loose(transaction, record, false);
   list_places(transaction, file, record, false);
+  if (record.size() == 0) return;
+  const Content content = Content::parse(record.content()).value();
+  for (const ServerId server : content.places) dropped.note(transaction, server, content.blob);
 }
 
 Result<proto::FileRecord> record_at(View& view, const proto::FileAtGeneration& command) {
@@ -127,7 +142,10 @@ Result<proto::FileRecord> record_at(View& view, const proto::FileAtGeneration& c
 
 Result<void> keep(Transaction& transaction, const proto::FileAtGeneration& command) {
   proto::FileRecord record = WICK_TRY(record_at(transaction, command));
-  record.set_bare(true);
+  if (!record.bare()) {
+    record.set_bare(true);
+    count_if_loose(transaction, record, true);
+  }
   spare(transaction, command.file(), record);
   write_record(transaction, command.file(), record);
   return {};
@@ -154,7 +172,7 @@ std::optional<Places> places_after(Places places, const proto::CopyMove& move) {
   return places;
 }
 
-Result<void> move_copy(Transaction& transaction, const proto::CopyMove& move) {
+Result<void> move_copy(Transaction& transaction, DroppedCopies& dropped, const proto::CopyMove& move) {
   proto::FileRecord record = WICK_TRY(read_record(transaction, move.file()));
   Content content = WICK_TRY(Content::parse(record.content()));
   const std::optional<Places> places = places_after(content.places, move);
@@ -166,6 +184,7 @@ Result<void> move_copy(Transaction& transaction, const proto::CopyMove& move) {
   record.set_content(content.wire());
   list_places(transaction, move.file(), record, true);
   write_record(transaction, move.file(), record);
+  if (move.from() != 0) dropped.note(transaction, move.from(), content.blob);
   return {};
 }
 
@@ -186,8 +205,15 @@ void settle(Transaction& transaction, const proto::Settlement::File& settled) {
   write_record(transaction, settled.file(), *record);
 }
 
-void reclaim(Transaction& transaction, const proto::Reclaim& command) {
+void reclaim(Transaction& transaction, DroppedCopies& dropped, const proto::Reclaim& command) {
   record_grace(transaction, command);
+  for (const uint64_t file : command.miscounted()) {
+    Result<proto::FileRecord> record = read_record(transaction, file);
+    if (!record) continue;
+    record->set_miscounted(true);
+    write_record(transaction, file, *record);
+  }
+  if (command.recounted() != 0) record_recount(transaction, command.recounted());
   for (const proto::FoundReference& found : command.found()) {
     const Reference reference{group_of(found.file()), found.number()};
     Result<proto::FileRecord> record = read_record(transaction, found.file());
@@ -198,7 +224,7 @@ void reclaim(Transaction& transaction, const proto::Reclaim& command) {
   for (const uint64_t file : command.files()) {
     const auto record = read_record(transaction, file);
     if (record && record->orphaned_at() != 0 && record->orphaned_at() <= command.orphaned_by()) {
-      remove_file(transaction, file, *record);
+      remove_file(transaction, dropped, file, *record);
     }
   }
 }
@@ -224,7 +250,7 @@ Reference reference_in(const proto::FileReference& message) {
 }  // namespace
 
 Result<File> FileTable::create(Transaction& transaction, const proto::UploadProof& proof,
-                               std::optional<Reference> reference) const {
+                               std::optional<Reference> reference, uint64_t owner) const {
   const bool carried = !proof.carried_bytes().empty();
   for (const proto::Receipt& receipt : proof.receipts()) {
     if (!carried) WICK_TRY(require_fresh(transaction, receipt));
@@ -248,6 +274,8 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
   if (carried) transaction.put(carried_key(file), proof.SerializeAsString());
   record.set_carried(carried);
   record.set_bare(!reference && !proof.provisional());
+  record.set_owner(owner);
+  count_if_loose(transaction, record, true);
   if (proof.provisional()) orphan(transaction, file, record);
   if (reference) attach(transaction, file, record, *reference);
   list_places(transaction, file, record, true);
@@ -311,9 +339,12 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
   const auto command = parse_record<Command>(bytes);
   if (command.format() > kCatalogueFormat)
     panic("the catalogue was written by a later release of Wick; upgrade this server");
+  WICK_TRY(check_fences(transaction, command.fences()));
+  if (command.has_create() || command.has_keep() || command.has_destroy()) loose_files.on_change();
   switch (command.command_case()) {
     case Command::kCreate:
-      return describe(WICK_TRY(create(transaction, command.create(), std::nullopt))).SerializeAsString();
+      return describe(WICK_TRY(create(transaction, command.create(), std::nullopt, command.owner())))
+          .SerializeAsString();
     case Command::kRevoke: {
       std::string reply = WICK_TRY(revoke(transaction, command.revoke()));
       if (command.has_by()) record_revocation(transaction, command.revoke().file(), command.by(), false);
@@ -321,7 +352,8 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
     }
     case Command::kDestroy:
       transaction.observe({command.destroy().file()});
-      remove_file(transaction, command.destroy().file(), WICK_TRY(record_at(transaction, command.destroy())));
+      remove_file(transaction, dropped_, command.destroy().file(),
+                  WICK_TRY(record_at(transaction, command.destroy())));
       transaction.invalidate({command.destroy().file()});
       if (command.has_by()) record_revocation(transaction, command.destroy().file(), command.by(), true);
       return "";
@@ -338,17 +370,17 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
       WICK_TRY(keep(transaction, command.keep()));
       return "";
     case Command::kMove:
-      WICK_TRY(move_copy(transaction, command.move()));
+      WICK_TRY(move_copy(transaction, dropped_, command.move()));
       return "";
     case Command::kMoves: {
       proto::CopyMoves refused;
       for (const proto::CopyMove& move : command.moves().moves()) {
-        if (!move_copy(transaction, move)) refused.add_moves()->set_file(move.file());
+        if (!move_copy(transaction, dropped_, move)) refused.add_moves()->set_file(move.file());
       }
       return refused.SerializeAsString();
     }
     case Command::kReclaim:
-      reclaim(transaction, command.reclaim());
+      reclaim(transaction, dropped_, command.reclaim());
       return "";
     case Command::kSettle:
       for (const auto& settled : command.settle().files()) settle(transaction, settled);

@@ -1,6 +1,7 @@
 // The catalogue's part of a name group's store, and every change to it. All of it is deterministic.
 #pragma once
 
+#include "servers/catalogue/dropped_copies.h"
 #include "servers/common/catalogue.h"
 #include "servers/storage/records.pb.h"
 #include "servers/storage/signer.h"
@@ -8,6 +9,7 @@
 namespace wick::files {
 
 inline constexpr uint32_t kCatalogueFormat = 2;
+inline constexpr size_t kCopiesPerPage = 256;
 
 // Commits the command in this release's format.
 template <typename Reply = proto::Nothing>
@@ -23,6 +25,8 @@ uint64_t run_of(View& view, ServerId server);
 Result<proto::FileRecord> read_record(View& view, uint64_t file);
 bool has_reference(View& view, uint64_t file, const proto::FileRecord& record, Reference reference);
 proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from, size_t limit);
+// The same for the request's blobs alone.
+proto::CopiesPage find_copies(View& view, const proto::CopiesRequest& request);
 // Unlike `list_copies`, it has every file of a shared blob. Sets `cursor` for the next page; empty at the
 // end.
 std::vector<uint64_t> files_on(View& view, ServerId server, std::string& cursor, size_t limit);
@@ -44,14 +48,19 @@ class FileTable : public StateMachine {
   FileTable(const ClusterKeys& keys, GroupId group) : keys_(keys), signer_(keys), group_(group) {}
 
   Result<std::string> apply(Transaction& transaction, std::string_view command) override;
+  void reload(View& /*view*/) override { dropped_.clear(); }
+
+  const DroppedCopies& dropped() const { return dropped_; }
 
   // The proof's signatures have been checked. With no reference the file is bare.
   Result<File> create(Transaction& transaction, const proto::UploadProof& proof,
-                      std::optional<Reference> reference) const;
+                      std::optional<Reference> reference, uint64_t owner = 0) const;
   Result<File> add_reference(Transaction& transaction, const Capability& file, Reference reference) const;
   static void drop_reference(Transaction& transaction, uint64_t file, Reference reference);
   static Result<uint64_t> raise_generation(Transaction& transaction, uint64_t file, uint64_t skipped,
                                            bool by_name);
+
+  LooseFiles loose_files;
 
  private:
   Result<std::string> revoke(Transaction& transaction, const proto::FileAtGeneration& command) const;
@@ -59,6 +68,7 @@ class FileTable : public StateMachine {
   const ClusterKeys& keys_;
   Signer signer_;
   GroupId group_;
+  DroppedCopies dropped_;
 };
 
 }  // namespace wick::files

@@ -102,6 +102,8 @@ void Reclaimer::run() {
   while (true) {
     loop_.sleep_for(kStep);
     if (mark()) std::ignore = reclaim();
+    if (const Semaphore::Held turn = searching_.acquire(1, loop_.now()))
+      std::ignore = recount_all(context_, group_);
   }
 }
 
@@ -138,7 +140,7 @@ Result<void> Reclaimer::reclaim() {
     }
     WICK_TRY(group_.read([&](View& view) -> Result<void> {
       const auto rest =
-          std::ranges::stable_partition(files, [&](uint64_t file) { return !is_doubted(view, file); });
+          std::ranges::stable_partition(files, [&](uint64_t file) { return !needs_search(view, file); });
       doubted.insert(doubted.end(), rest.begin(), rest.end());
       files.erase(rest.begin(), rest.end());
       return {};

@@ -2,9 +2,11 @@
 
 #include <map>
 
+#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/salvage.h"
 #include "servers/common/growth.h"
 #include "servers/common/name_search.wick.h"
 
@@ -13,6 +15,38 @@ namespace {
 
 constexpr Duration kCallTime = 5s;
 constexpr Duration kPagePause = 5ms;  // The pause gives callers priority.
+constexpr size_t kReferencesPerTurn = 256;
+
+using Found = std::vector<References::value_type>;
+
+Result<Found> find_entries(ServerContext& context, const proto::WantedFiles& wanted) {
+  Found found;
+  ++context.loop().counter("files_searches_total");
+  const proto::NameSearchStub stub(context.kernel());
+  const auto to = [&](GroupId group) { return context.to_group(group, context.loop().now() + kCallTime); };
+
+  // All groups must be noting renames before any is read.
+  std::map<GroupId, proto::SearchCursor> cursors;
+  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
+    proto::SearchCursor cursor = WICK_TRY(stub.begin(context.keys.server_pass(), wanted, to(group)));
+    cursors[group] = std::move(cursor);
+    return {};
+  }));
+  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
+    if (!cursors.contains(group)) return fail(Code::busy, "a group has been added meanwhile");
+    for (proto::SearchCursor cursor = cursors[group]; !cursor.from().empty();
+         context.loop().sleep_for(kPagePause)) {
+      const proto::SearchPage page = WICK_TRY(stub.advance(context.keys.server_pass(), cursor, to(group)));
+      for (const proto::FoundReference& each : page.found()) found.emplace_back(each.file(), each.number());
+      cursor = page.next();
+    }
+    return {};
+  }));
+  return found;
+}
+
+// The group's own skips are known at once, and those of others when it next reclaims anything.
+uint64_t last_doubted(View& view) { return std::max(read_doubt(view).through(), skipped_numbers(view)); }
 
 }  // namespace
 
@@ -34,9 +68,19 @@ void record_doubt(Transaction& transaction, uint64_t skipped) {
   transaction.put(kDoubtKey, doubt.SerializeAsString());
 }
 
-// The group's own skips are known at once, and those of others when it next reclaims anything.
-bool is_doubted(View& view, uint64_t file) {
-  return sequence_of(file) <= std::max(read_doubt(view).through(), skipped_numbers(view));
+void record_recount(Transaction& transaction, uint64_t skipped) {
+  proto::Doubt doubt = read_doubt(transaction);
+  if (doubt.skipped() != skipped) return;
+  doubt.set_recounted(true);
+  transaction.put(kDoubtKey, doubt.SerializeAsString());
+}
+
+bool is_doubted(View& view, uint64_t file) { return sequence_of(file) <= last_doubted(view); }
+
+bool needs_search(View& view, uint64_t file) {
+  if (!is_doubted(view, file)) return false;
+  const auto record = read_record(view, file);
+  return !read_doubt(view).recounted() || !has_mended_names(view) || (record && record->miscounted());
 }
 
 bool counts_a_name(const proto::FileRecord& record) { return !record.bare() && record.orphaned_at() == 0; }
@@ -73,32 +117,47 @@ References counted_references(View& view, std::span<const uint64_t> files) {
 }
 
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files) {
-  References found;
-  ++context.loop().counter("files_searches_total");
-  const proto::NameSearchStub stub(context.kernel());
-  const auto to = [&](GroupId group) { return context.to_group(group, context.loop().now() + kCallTime); };
   proto::WantedFiles wanted;
   wanted.set_group(group_of(files.front()));
   wanted.mutable_files()->Add(files.begin(), files.end());
+  const Found found = WICK_TRY(find_entries(context, wanted));
+  return References(found.begin(), found.end());
+}
 
-  // All groups must be noting renames before any is read.
-  std::map<GroupId, proto::SearchCursor> cursors;
-  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
-    proto::SearchCursor cursor = WICK_TRY(stub.begin(context.keys.server_pass(), wanted, to(group)));
-    cursors[group] = std::move(cursor);
-    return {};
+Result<void> recount_all(ServerContext& context, Group& group) {
+  proto::WantedFiles wanted;
+  wanted.set_group(group.id());
+  const proto::Doubt doubt = WICK_TRY(group.query([&](View& view) -> Result<proto::Doubt> {
+    // Mending may still bring records back.
+    if (has_mended_names(view)) wanted.set_through(last_doubted(view));
+    return read_doubt(view);
   }));
-  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
-    if (!cursors.contains(group)) return fail(Code::busy, "a group has been added meanwhile");
-    for (proto::SearchCursor cursor = cursors[group]; !cursor.from().empty();
-         context.loop().sleep_for(kPagePause)) {
-      const proto::SearchPage page = WICK_TRY(stub.advance(context.keys.server_pass(), cursor, to(group)));
-      for (const proto::FoundReference& each : page.found()) found.emplace(each.file(), each.number());
-      cursor = page.next();
-    }
+  if (doubt.skipped() == 0 || doubt.recounted() || wanted.through() == 0 ||
+      !is_open(Gate::recounts, group.version()))
     return {};
-  }));
-  return found;
+  Found found = WICK_TRY(find_entries(context, wanted));
+  context.loop().offload([&] { std::ranges::sort(found); });
+
+  // The counts are read only now. An entry that the search has missed has ended, and dropped its reference.
+  for (size_t next = 0; next < found.size(); context.loop().yield()) {
+    proto::CatalogueCommand marking;
+    WICK_TRY(group.read([&](View& view) -> Result<void> {
+      for (const size_t end = std::min(next + kReferencesPerTurn, found.size()); next < end; ++next) {
+        const auto [file, number] = found[next];
+        const auto record = read_record(view, file);
+        const bool is_shared = next > 0 && found[next - 1] == found[next];
+        if (record && (is_shared || !has_reference(view, file, *record, {group.id(), number})))
+          marking.mutable_reclaim()->add_miscounted(file);
+      }
+      return {};
+    }));
+    if (marking.has_reclaim()) WICK_TRY(commit_to_catalogue(group, marking));
+  }
+  proto::CatalogueCommand ending;
+  ending.mutable_reclaim()->set_recounted(doubt.skipped());
+  WICK_TRY(commit_to_catalogue(group, ending));
+  ++context.loop().counter("files_recounts_total");
+  return {};
 }
 
 }  // namespace wick::files

@@ -4,6 +4,10 @@
 //
 // So a file that is older than the latest such event is *doubted*. When its count reaches 0, every group is
 // searched for entries that name it, and it is reclaimed only if there are none.
+//
+// Once the names have been mended, one search *recounts* all those files. A count can only be too low if an
+// entry has a reference that is not counted, or that another entry has too. Such files are marked, and the
+// rest need no search from then on.
 #pragma once
 
 #include <set>
@@ -21,6 +25,10 @@ Result<void> raise_doubt(Group& group, uint64_t skipped);
 void record_doubt(Transaction& transaction, uint64_t skipped);
 proto::Doubt read_doubt(View& view);
 bool is_doubted(View& view, uint64_t file);
+// Whether it is doubted, and no recount has cleared it.
+bool needs_search(View& view, uint64_t file);
+// Within a command.
+void record_recount(Transaction& transaction, uint64_t skipped);
 bool counts_a_name(const proto::FileRecord& record);
 // Those that count a name, among the next `limit` files. It moves `after` on, or to 0 at the end.
 std::vector<uint64_t> doubted_files(View& view, uint64_t& after, size_t limit);
@@ -34,5 +42,7 @@ References counted_references(View& view, std::span<const uint64_t> files);
 // For one or more files of one group. It finds every entry that exists throughout the search, however it is
 // renamed.
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files);
+// Does nothing unless a recount is due. It is a search, so it ends any other for this group's files.
+Result<void> recount_all(ServerContext& context, Group& group);
 
 }  // namespace wick::files

@@ -60,6 +60,10 @@ bool may_lack_records(View& view) {
   return skipped != 0 && skipped != read_salvaged(view).own();
 }
 
+bool has_mended_names(View& view) {
+  return !may_lack_records(view) && read_salvaged(view).total() == read_doubt(view).skipped();
+}
+
 void note_numbers_given_up(Transaction& transaction) {
   const uint64_t skipped = skipped_numbers(transaction);
   if (skipped == 0 || skipped == number_at(transaction, kSkipUsedKey)) return;

@@ -21,6 +21,8 @@ namespace wick::files {
 
 // Whether the group may lack the records of files that still have names.
 bool may_lack_records(View& view);
+// Whether it has done all of the above for every loss that it knows of.
+bool has_mended_names(View& view);
 // Within a command, before it numbers a file.
 void note_numbers_given_up(Transaction& transaction);
 

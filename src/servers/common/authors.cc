@@ -30,19 +30,33 @@ std::optional<proto::Author> author_of(const Call& call, const proto::ChangeOrig
   return author;
 }
 
-void name_users(const ServerContext& context, std::span<proto::Author* const> authors) {
+Result<void> check_given_author(const Call& call, const proto::Author& author) {
+  const uint64_t pass = call.pass.value_or(call.capability).object;
+  if (kind_of(pass) == ObjectKind::pool_pass || sequence_of(pass) != kFounderAccount)
+    return fail(Code::denied, "only the founder can name a change's author");
+  if (author.account() != 0 ||
+      std::max(author.user().size(), author.processor().size()) > kLongestProcessorName)
+    return fail(Code::invalid, "an author's user and machine are names of at most 63 bytes");
+  return {};
+}
+
+bool name_users(const ServerContext& context, std::span<proto::Author* const> authors) {
   std::map<uint64_t, std::string> names;
   proto::AccountList wanted;
   for (const proto::Author* author : authors) {
-    if (names.try_emplace(author->account()).second) wanted.add_accounts()->set_number(author->account());
+    if (author->account() != 0 && names.try_emplace(author->account()).second)
+      wanted.add_accounts()->set_number(author->account());
   }
-  if (names.empty()) return;
+  if (names.empty()) return true;
   const Via via = context.to_group(kLocateGroup, context.loop().now() + kPatience);
   const auto found =
       proto::LocateStub(context.kernel()).name_accounts(context.keys.server_pass(), wanted, via);
-  if (!found) return;
+  if (!found) return false;
   for (const proto::Account& account : found->accounts()) names[account.number()] = account.name();
-  for (proto::Author* author : authors) author->set_user(names.at(author->account()));
+  for (proto::Author* author : authors) {
+    if (author->account() != 0) author->set_user(names.at(author->account()));
+  }
+  return true;
 }
 
 void record_revocation(Transaction& transaction, uint64_t object, const proto::Author& by, bool destroyed) {

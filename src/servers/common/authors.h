@@ -15,8 +15,11 @@ namespace wick {
 // The call has been admitted. Nothing for a server's.
 std::optional<proto::Author> author_of(const Call& call, const proto::ChangeOrigin& origin = {});
 
-// Fills in `user`. It blocks, and leaves the names out if the locate group does not answer soon.
-void name_users(const ServerContext& context, std::span<proto::Author* const> authors);
+// Only the founder may say that a change is somebody else's, and only by name.
+Result<void> check_given_author(const Call& call, const proto::Author& author);
+
+// Fills in `user`. It blocks, and gives false without the names if the locate group does not answer soon.
+bool name_users(const ServerContext& context, std::span<proto::Author* const> authors);
 
 // An object has no history of its own, and may have no name. So its group keeps its last revocation under
 // this letter and its number, for the retention time.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "replica/group.h"
@@ -25,9 +26,23 @@ struct FileAudit {
 
 enum class CopiesLeft : uint8_t { all, some, none };
 
+// Bare files and logs are in no tree, so each group sums them by account. Under this letter and the account
+// are the bytes and the files, big-endian.
+inline constexpr std::string_view kLooseKeys = "B";
+
+// How one group's catalogue and its directories share that work.
+struct LooseFiles {
+  std::function<void()> on_change = [] {};  // It must not block.
+  std::function<Result<void>(const Call&, uint64_t account)> require_room = [](const Call&, uint64_t) {
+    return Result<void>();
+  };
+};
+
 class Catalogue {
  public:
   virtual ~Catalogue() = default;
+
+  virtual LooseFiles& loose_files(GroupId group) = 0;
 
   // On the leader, before the commit: checks the caller's file pass and the upload's proof, and returns
   // what the directory's command must carry to `create`. May block.

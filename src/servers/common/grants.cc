@@ -1,5 +1,7 @@
 #include "servers/common/grants.h"
 
+#include <algorithm>
+
 #include "servers/common/callers.h"
 #include "servers/common/grants.wick.h"
 #include "servers/common/silence.h"
@@ -19,6 +21,12 @@ proto::Anchor anchor_at(uint64_t directory, uint64_t generation) {
   proto::Anchor anchor;
   anchor.set_directory(directory);
   anchor.set_generation(generation);
+  return anchor;
+}
+
+proto::Anchor anchor_of(const proto::Membership& membership) {
+  proto::Anchor anchor = anchor_at(membership.member().account(), membership.serial());
+  anchor.set_kind(proto::Anchor::MEMBER);
   return anchor;
 }
 
@@ -69,6 +77,12 @@ Result<proto::GrantRecord> Grants::describe(GrantId grant) {
   if (described_.size() >= kMostKept) described_.clear();
   if (!record.anchors().empty()) described_.emplace(grant, record);
   return record;
+}
+
+Result<bool> Grants::has_anchor(GrantId grant, proto::Anchor::Kind kind) {
+  if (grant == GrantId::none) return false;
+  const proto::GrantRecord record = WICK_TRY(describe(grant));
+  return std::ranges::count(record.anchors(), kind, &proto::Anchor::kind) != 0;
 }
 
 Result<void> Grants::end(const proto::Anchor& anchor) {

@@ -21,6 +21,7 @@ class Grants {
   std::optional<GrantId> derive_at_once(const proto::Derivation& wanted);
 
   Result<proto::GrantRecord> describe(GrantId grant);
+  Result<bool> has_anchor(GrantId grant, proto::Anchor::Kind kind);
 
   // For a directory that is about to be revoked. After an error, some of its grants may have ended.
   Result<void> end(const proto::Anchor& anchor);
@@ -36,5 +37,6 @@ class Grants {
 };
 
 proto::Anchor anchor_at(uint64_t directory, uint64_t generation);
+proto::Anchor anchor_of(const proto::Membership& membership);
 
 }  // namespace wick

@@ -4,7 +4,7 @@
 #include <unordered_map>
 
 #include "protocol/profile.wick.h"
-#include "servers/common/live_boards.h"
+#include "servers/common/frame_roll.h"
 #include "servers/common/pass_check.h"
 
 namespace wick {
@@ -39,7 +39,7 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
     group.while_leading([this] {
       const Finally deposed([this] {
         while (!recency_.empty()) erase(recency_.begin());
-        live_.clear();
+        frames_.clear();
       });
       session_.loop().sleep_until(kNever);
     });
@@ -90,9 +90,8 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
     return proto::Nothing();
   }
 
-  Result<proto::LiveParts> trade(Call& /*call*/, const proto::LiveReads& request) override {
-    if (request.hash().size() != kKeySize) return fail(Code::invalid, "the profile's key is malformed");
-    return live_.trade(request);
+  Result<proto::JoinReply> join(Call& call, const proto::JoinRequest& request) override {
+    return frames_.join(request, call.from.ip);
   }
 
   Result<std::string> apply(Transaction& transaction, std::string_view command) override {
@@ -139,7 +138,7 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
   int64_t bytes_ = 0;
   int64_t& bytes_in_all_groups_ = session_.loop().counter("profile_cache_bytes");
   Instant stores_paid_until_ = {};
-  LiveBoards live_{session_.loop()};
+  FrameRoll frames_{session_.loop()};
 };
 
 struct ProfileServer final : Hosted {

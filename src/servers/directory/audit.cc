@@ -1,7 +1,8 @@
 #include "servers/directory/audit.h"
 
-#include <set>
+#include <map>
 
+#include "protocol/gates.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/mending_service.h"
 #include "servers/directory/reading.h"
@@ -44,22 +45,68 @@ Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const st
   return copies == CopiesLeft::some ? AuditReply::SHORT_OF_COPIES : AuditReply::SOUND;
 }
 
-// Whether home entries lead to it from the root, or from a sealed tree that has been removed.
-Result<bool> is_attached(NameGroup& names, uint64_t object) {
-  std::set<uint64_t> seen;
-  proto::Inspection child = WICK_TRY(names.inspect(object));
-  while (object != kRootDirectory && child.exists()) {
-    if (!seen.insert(object).second) return false;
-    proto::InspectRequest request;
-    request.set_object(child.directory().parent());
-    request.set_home_of(object);
-    proto::Inspection parent = WICK_TRY(names.inspect(request));
-    if (!parent.has_entry()) return parent.directory().removed() && parent.directory().sealed();
-    object = request.object();
-    child = std::move(parent);
-    names.loop().yield();  // A tree may have any depth.
+// Those of the children that have their home entries in the parent.
+Result<proto::Inspection> find_homes(NameGroup& names, uint64_t parent,
+                                     const std::vector<uint64_t>& children) {
+  proto::InspectRequest request;
+  request.set_object(parent);
+  if (is_open(Gate::many_homes, names.group().version())) {
+    request.mutable_homes_of()->Add(children.begin(), children.end());
+    return names.inspect(request);
   }
-  return true;
+  proto::Inspection all;
+  for (const uint64_t child : children) {
+    request.set_home_of(child);
+    proto::Inspection one = WICK_TRY(names.inspect(request));
+    *all.mutable_directory() = one.directory();
+    if (one.has_entry()) all.add_homes(child);
+  }
+  return all;
+}
+
+// Gives the suspects and their ancestors the parents that have their home entries. It is the root for one
+// that needs no path, and 0 for one that has lost its way. All climb together, so each parent is read once a
+// level.
+Result<std::map<uint64_t, uint64_t>> find_parents(NameGroup& names, std::vector<uint64_t> level) {
+  std::map<uint64_t, uint64_t> parents{{kRootDirectory, kRootDirectory}};
+  while (!level.empty()) {
+    std::map<uint64_t, std::vector<uint64_t>> children;
+    std::erase_if(level, [&](uint64_t object) { return !parents.emplace(object, kRootDirectory).second; });
+    WICK_TRY(parallel_for(names.loop(), level.size(), kChecksAtOnce, [&](size_t index) -> Result<void> {
+      const proto::Inspection child = WICK_TRY(names.inspect(level[index]));
+      if (child.exists()) children[child.directory().parent()].push_back(level[index]);
+      names.loop().yield();
+      return {};
+    }));
+    level.clear();
+    for (const auto& [parent, below] : children) level.push_back(parent);
+    WICK_TRY(parallel_for(names.loop(), level.size(), kChecksAtOnce, [&](size_t index) -> Result<void> {
+      const uint64_t parent = level[index];
+      const proto::Inspection found = WICK_TRY(find_homes(names, parent, children.at(parent)));
+      const bool is_removed_tree = found.directory().removed() && found.directory().sealed();
+      for (const uint64_t child : children.at(parent)) parents[child] = is_removed_tree ? kRootDirectory : 0;
+      for (const uint64_t child : found.homes()) parents[child] = parent;
+      names.loop().yield();
+      return {};
+    }));
+  }
+  return parents;
+}
+
+// Those to which no home entries lead, from the root or from a sealed tree that has been removed.
+Result<std::vector<uint64_t>> find_detached(NameGroup& names, std::vector<uint64_t> suspects) {
+  std::map<uint64_t, uint64_t> parents = WICK_TRY(find_parents(names, suspects));
+  std::erase_if(suspects, [&](uint64_t object) {
+    // Each step is cut off behind the climb, which ends a loop, and then gets the climb's end.
+    std::vector<uint64_t> way;
+    for (; object != 0 && object != kRootDirectory; object = std::exchange(parents.at(object), 0)) {
+      way.push_back(object);
+      if (way.size() % kCensusPage == 0) names.loop().yield();  // A tree may have any depth.
+    }
+    for (const uint64_t step : way) parents[step] = object;
+    return object == kRootDirectory;
+  });
+  return suspects;
 }
 
 }  // namespace
@@ -81,13 +128,12 @@ Result<void> judge_entries(NameGroup& names, uint64_t directory, std::span<const
 Result<proto::CensusReply> take_census(NameGroup& names, const proto::CensusRequest& request) {
   proto::CensusReply reply;
   if (request.suspects_size() > kCensusPage) return fail(Code::too_large, "too many directories in one call");
-  for (const uint64_t object : request.suspects()) {
-    if (group_of(object) != names.id()) return fail(Code::invalid, "the directory is another group's");
-    // A concurrent move can make one climb to the root fail, but is very unlikely to spoil three.
-    bool attached = false;
-    for (int climb = 0; climb < 3 && !attached; ++climb) attached = WICK_TRY(is_attached(names, object));
-    if (!attached) reply.add_directories(object);
-  }
+  std::vector<uint64_t> suspects(request.suspects().begin(), request.suspects().end());
+  if (std::ranges::any_of(suspects, [&](uint64_t object) { return group_of(object) != names.id(); }))
+    return fail(Code::invalid, "the directory is another group's");
+  // A concurrent move can make one climb to the root fail, but is very unlikely to spoil three.
+  for (int climb = 0; climb < 3; ++climb) suspects = WICK_TRY(find_detached(names, std::move(suspects)));
+  reply.mutable_directories()->Add(suspects.begin(), suspects.end());
   if (!request.suspects().empty()) return reply;
 
   const auto add = [&](std::string_view key, std::string_view value) {

@@ -34,7 +34,11 @@ stored::PartId part_id(uint64_t transaction, size_t part) {
 void note_origin(stored::Step& step, const proto::ChangeOrigin& origin,
                  const std::optional<proto::Author>& author) {
   step.set_claimant(origin.claimant());
-  if (author && (step.has_put() || step.has_remove() || step.has_revoke() || step.has_destroy()))
+  for (const proto::ChangeOrigin::Membership& membership : origin.memberships()) {
+    if (step.grant() != 0 && membership.shared() == step.grant()) step.set_membership(membership.own());
+  }
+  if (author && !step.has_by() &&
+      (step.has_put() || step.has_remove() || step.has_revoke() || step.has_destroy()))
     *step.mutable_by() = *author;
   if (step.remove().has_moved()) *step.mutable_remove()->mutable_moved()->mutable_fence() = origin.fence();
   if (!step.has_put() || origin.command() == 0) return;
@@ -94,8 +98,10 @@ auto Coordinator::ask_unless_silent(GroupId group, Operation operation, const Re
 }
 
 Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto::ChangeOrigin& origin) {
-  if (plan.move) plan.add(kRootDirectory).mutable_serialise();
-  // Even the coordinator holds the lock on moves as a part, since it must have it while it looks for cycles.
+  // Servers of 0.4.0 announce no moves, so while there may be one, all movers take the cluster's one lock.
+  const bool takes_lock = plan.move && !is_open(Gate::announced_moves, names_.group().version());
+  if (takes_lock) plan.add(kRootDirectory).mutable_serialise();
+  // Even the coordinator holds that lock as a part, since it must have it while it looks for cycles.
   const auto is_part = [&](const stored::Step& step) {
     return step.has_serialise() || group_of(step.object()) != names_.id();
   };
@@ -114,6 +120,17 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   DirectoryCommand command;
   DirectoryCommand::Perform& perform = *command.mutable_perform();
   const auto decide = [&]() -> Result<std::string> {
+    CommitOptions options{.answers = &call, .changer = origin.changer()};
+    // Another group's directory has been announced by its part.
+    std::optional<std::multiset<uint64_t>::iterator> announced;
+    const Finally withdraw([&] {
+      if (announced) names_.moving().erase(*announced);
+    });
+    if (plan.move && group_of(plan.move->directory) == names_.id()) {
+      announced = names_.moving().insert(plan.move->directory);
+      options.term = names_.group().term();
+    }
+    if (plan.move) WICK_TRY(ancestry_.check_move(plan.move->directory, plan.move->into));
     if (origin.has_era_of_locks() && !origin.locks().empty() &&
         origin.era_of_locks() < names_.context().replicas.era())
       return fail(Code::fenced, std::string(kLocksOfAnEarlierEra));
@@ -134,13 +151,13 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
     if (!plan.ended_links.links().empty()) *perform.mutable_ended_links() = std::move(plan.ended_links);
     plan.steps = {};
-    return names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
+    return names_.commit(std::move(command), options);
   };
+  if (plan.move) ancestry_.learn(plan.move->into);
   if (parts.empty()) return decide();
 
   Semaphore::Held turn_to_move;
-  if (plan.move) {
-    ancestry_.learn(plan.move->into);
+  if (takes_lock) {
     turn_to_move = moving_.acquire(1, names_.loop().now() + kLongestWaitToMove);
     if (!turn_to_move) return held_up();
   }
@@ -217,10 +234,7 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
     return {};
   };
   size_t left = parts.size();
-  if (plan.move) {
-    WICK_TRY(prepare(--left));
-    WICK_TRY(ancestry_.check_move(plan.move->directory, plan.move->into));
-  }
+  if (plan.steps[parts.back()].has_serialise()) WICK_TRY(prepare(--left));
   return parallel_for(names_.loop(), left, kPartsAtOnce, prepare);
 }
 

@@ -76,7 +76,7 @@ class Coordinator {
   Signal one_ended_;
   Semaphore room_;
   Semaphore room_to_relink_;  // These transactions may run within the others.
-  // A group's moves queue here, so that at most one of them contends for the cluster's lock.
+  // While moves take the cluster's lock, a group's queue here, so that at most one of them contends for it.
   Semaphore moving_;
   Ancestry ancestry_;
   std::set<GroupId> probed_;

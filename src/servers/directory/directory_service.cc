@@ -21,6 +21,7 @@
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sharing.h"
+#include "servers/directory/shows/guards.h"
 #include "servers/directory/sweeper.h"
 #include "servers/directory/viewer.h"
 
@@ -145,7 +146,7 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Call& call,
     if (has_ended(names_.context(), *grant)) return grant_has_ended();
     current.grant = *grant;
     current.object = entry->object();
-    current.rights &= shown_rights(directory, *entry);
+    current.rights = shown_rights(directory, *entry, current.rights);
     directory = WICK_TRY(load_directory(view, current.object, entry->generation()));
   }
 }
@@ -334,6 +335,7 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
     }
     Plan plan = whole_directory_plan(call);
     plan.steps.back().mutable_take();
+    heed_guards(names_, call.capability, plan.steps.back());
     stored::Claim& claim = *plan.steps.back().mutable_claim();
     claim = WICK_TRY(new_claim(call, request.terms(), claimant, stored::Claim::DIRECTORY));
     if (Placement::spreads_children_of(before)) claim.clear_spares();
@@ -410,14 +412,25 @@ Result<proto::Granted> DirectoryService::revoke(Call& call) {
                                    call.capability.rights, grant)
                              .wire());
   plan.reply = granted.SerializeAsString();
-  return names_.persist([&] { return carry_out_revocation(names_, coordinator_, plan, call, {}); });
+  const proto::ChangeOrigin origin = WICK_TRY(origin_in(call));
+  return names_.persist([&] { return carry_out_revocation(names_, coordinator_, plan, call, origin); });
 }
 
 Result<proto::Nothing> DirectoryService::destroy(Call& call) {
   if (call.object() == kRootDirectory) return fail(Code::invalid, "the root directory cannot be destroyed");
   Plan plan = whole_directory_plan(call);
   plan.steps.back().mutable_destroy();
-  return names_.persist([&] { return coordinator_.carry_out<proto::Nothing>(plan, call, {}); });
+  const proto::ChangeOrigin origin = WICK_TRY(origin_in(call));
+  return names_.persist([&] { return coordinator_.carry_out<proto::Nothing>(plan, call, origin); });
+}
+
+Result<proto::Nothing> DirectoryService::check_fences(Call& /*call*/, const proto::ChangeOrigin& origin) {
+  WICK_TRY(names_.catalogue().await_fences(names_.id()));
+  return names_.group().query([&](View& view) -> Result<proto::Nothing> {
+    ++names_.loop().counter("directory_fence_checks_total");
+    WICK_TRY(wick::check_fences(view, fences_of(origin)));
+    return proto::Nothing();
+  });
 }
 
 Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const proto::Fences& request) {

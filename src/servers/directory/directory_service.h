@@ -31,6 +31,7 @@ class DirectoryService : public proto::DirectoryService {
   Result<proto::Changed> rename(Call& call, const proto::RenameRequest& request) override;
   Result<proto::Changed> hard_link(Call& call, const proto::RenameRequest& request) override;
   Result<proto::Granted> revoke_entry(Call& call, const proto::RevokeEntryRequest& request) override;
+  Result<proto::Nothing> check_fences(Call& call, const proto::ChangeOrigin& origin) override;
   Result<proto::Nothing> raise_fences(Call& call, const proto::Fences& request) override;
   Result<proto::ForgetRequest> mark_history(Call& call, const proto::HistoryRequest& request) override;
   Result<proto::ForgetRequest> forget(Call& call, const proto::ForgetRequest& request) override;

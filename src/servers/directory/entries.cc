@@ -61,6 +61,8 @@ void Entries::record(uint64_t directory, std::string_view name, const stored::En
     if (end.step->has_by()) *past.mutable_ended_by() = end.step->by();
     past.set_tidied(end.step->remove().tidies());
     past.set_moved_to(end.step->remove().moved_to());
+    past.set_renamed(has_authors(format_) && end.step->remove().renamed());
+    past.set_outgrown(has_authors(format_) && end.how == Ending::forgotten && end.step->has_put());
   }
   transaction_.put(key::history(directory, name, entry.version()), past.SerializeAsString());
 }
@@ -92,6 +94,9 @@ void fit_to_format_4(stored::Step& step) {
   step.mutable_put()->clear_revokes();
   // It may come from a group that has been raised a moment earlier.
   if (step.put().entry().has_by()) step.mutable_put()->mutable_entry()->clear_by();
+  if (step.put().entry().has_moved_by()) step.mutable_put()->mutable_entry()->clear_moved_by();
+  if (step.put().entry().amended()) step.mutable_put()->mutable_entry()->clear_amended();
+  if (step.put().entry().grown_since() != 0) step.mutable_put()->mutable_entry()->clear_grown_since();
 }
 
 void fit_to_format_4(stored::DirectoryCommand& command) {

@@ -8,6 +8,7 @@
 
 #include "platform/encoding.h"
 #include "protocol/cluster.h"
+#include "servers/common/fences.h"
 #include "servers/directory/records.pb.h"
 
 namespace wick::directory::key {
@@ -26,17 +27,22 @@ inline constexpr std::string_view kTransactions = "b";
 inline constexpr std::string_view kParts = "c";
 inline constexpr std::string_view kDirectories = "d";
 inline constexpr std::string_view kEntries = "e";
-inline constexpr std::string_view kFences = "f";
+inline constexpr std::string_view kFences = kFenceKeys;
 inline constexpr std::string_view kHandovers = "g";
 inline constexpr std::string_view kHistory = "h";
 inline constexpr std::string_view kReservations = "i";
 inline constexpr std::string_view kClaims = "j";
-inline constexpr std::string_view kRevokedLocks = "k";
+inline constexpr std::string_view kRevokedLocks = kRevokedLockKeys;
 inline constexpr std::string_view kLastSaves = "l";
 inline constexpr std::string_view kMoveLock = "m";
 inline constexpr std::string_view kMovedFiles = "M";
 inline constexpr std::string_view kMarks = "O";
 inline constexpr std::string_view kLastRevokedLocks = "R";
+inline constexpr std::string_view kLimits = "Q";
+inline constexpr std::string_view kReports = "U";
+inline constexpr std::string_view kTallies = "W";
+inline constexpr std::string_view kUnsettled = "X";
+inline constexpr std::string_view kCountState = "Z";
 
 // A letter and a directory.
 inline constexpr size_t kPrefixSize = 6;
@@ -79,6 +85,13 @@ inline std::string kept_directory(uint64_t object, uint64_t cut) {
 inline std::string shelved(uint64_t object, std::string_view name) { return within(kShelves, object, name); }
 inline std::string schedule(uint64_t object) { return within(kSchedules, object); }
 
+inline std::string limits(uint64_t object) { return within(kLimits, object); }
+inline std::string report(uint64_t parent, uint64_t child) {
+  return within(kReports, parent, big_endian(child));
+}
+inline std::string tally(uint64_t object) { return within(kTallies, object); }
+inline std::string unsettled(uint64_t object) { return within(kUnsettled, object); }
+
 inline std::string handover(uint64_t id) { return std::string(kHandovers) + big_endian(id); }
 
 // What all the name's versions begin with; with no name, all the directory's.
@@ -93,7 +106,7 @@ inline std::string link_member(const stored::Link& link) {
 inline std::string doubted_links(uint64_t set) { return std::string(kDoubtedLinks) + big_endian(set); }
 
 inline std::string claim(uint64_t id) { return std::string(kClaims) + big_endian(id); }
-inline std::string revoked_lock(uint64_t id) { return std::string(kRevokedLocks) + big_endian(id); }
+inline std::string revoked_lock(uint64_t id) { return revoked_lock_key(id); }
 inline std::string last_revoked_lock(uint64_t file) {
   return std::string(kLastRevokedLocks) + big_endian(file);
 }
@@ -102,9 +115,7 @@ inline std::string transaction(uint64_t id) { return std::string(kTransactions) 
 inline std::string part(const stored::PartId& id) {
   return std::string(kParts) + big_endian(id.transaction()) + big_endian(id.part());
 }
-inline std::string fence(const proto::Fence& fence) {
-  return std::string(kFences) + big_endian(fence.processor()) + big_endian(fence.slot());
-}
+inline std::string fence(const proto::Fence& fence) { return fence_key(fence); }
 
 // The parts of a key made by `within`, and of one made by `history`.
 inline uint64_t directory_in(std::string_view key, GroupId group) {

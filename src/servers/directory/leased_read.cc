@@ -69,7 +69,7 @@ Result<const Listing*> LeasedRead::page(const Opened& directory, const std::stri
     one.AppendToString(&listing.entries);
     if (kind_of(entry) == EntryKind::directory && entry.home() && group_of(entry.object()) == names_.id()) {
       listing.subdirectories.push_back(capability_of(
-          names_.keys(), entry, capability.rights & shown_rights(record, entry), capability.grant));
+          names_.keys(), entry, shown_rights(record, entry, capability.rights), capability.grant));
     }
     return ++listing.count < limit && listing.entries.size() < kPageBytes;
   };
@@ -267,7 +267,7 @@ Result<std::optional<Capability>> LeasedRead::subdirectory(const Opened& directo
     return std::nullopt;
   const std::optional<GrantId> grant = viewer_.grant_of(capability, *entry);
   if (!grant || (*grant != GrantId::none && viewer_.is_old())) return std::nullopt;
-  return capability_of(names_.keys(), *entry, capability.rights & shown_rights(record, *entry), *grant);
+  return capability_of(names_.keys(), *entry, shown_rights(record, *entry, capability.rights), *grant);
 }
 
 proto::FetchReply LeasedRead::finish(const proto::LeaseRequest& lease) {

@@ -9,6 +9,7 @@
 #include "servers/directory/snapshots/keeper.h"
 #include "servers/directory/steps.h"
 #include "servers/directory/sweeper.h"
+#include "servers/directory/totals/totals_commands.h"
 #include "servers/directory/versions.h"
 
 namespace wick::directory {
@@ -57,6 +58,7 @@ std::string abandon(Transaction& transaction, uint64_t id) {
 
 void Machine::reload(View& view) {
   names_.listings().clear();
+  names_.recent_changes().clear();
   names_.claims().reload(view);
   if (const auto counters = get_record<stored::DirectoryCounters>(view, key::kCounters)) {
     require_known_format(counters->format());
@@ -65,19 +67,22 @@ void Machine::reload(View& view) {
 
 Result<std::string> Machine::apply(Transaction& transaction, std::string_view bytes) {
   names_.link_changes().clear();
-  Keeper keeper(names_, transaction);
-  Result<std::string> result = execute(keeper, bytes);
+  Counter counter(names_, transaction);
+  Keeper keeper(names_, counter);
+  Result<std::string> result = execute(keeper, counter, bytes);
+  if (result) counter.tallies().store();
   names_.claims().end_command(result.has_value());
   return result;
 }
 
-Result<std::string> Machine::execute(Transaction& transaction, std::string_view bytes) {
+Result<std::string> Machine::execute(Transaction& transaction, Counter& counter, std::string_view bytes) {
   alignas(8) std::array<char, 2048> memory;  // Enough for the usual command.
   google::protobuf::Arena arena(memory.data(), memory.size());
   auto& command = *google::protobuf::Arena::CreateMessage<DirectoryCommand>(&arena);
   WICK_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   require_known_format(command.format());
   if (command.is_after_recovery()) skip_lost_versions(transaction);
+  if (command.has_totals()) return apply_totals_command(names_, counter, command.totals());
   if (command.has_relinking()) WICK_TRY(decide(transaction, command.relinking().decides()));
   std::string reply = WICK_TRY(dispatch(transaction, command));
   // The sets have heard of a part's changes from its coordinator.
@@ -134,6 +139,7 @@ Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryC
       return change_lock(names_.claims(), transaction, command.change_lock());
     case DirectoryCommand::kCut:
       return apply_cut_command(names_, transaction, command.cut(), command.format());
+    case DirectoryCommand::kTotals:
     case DirectoryCommand::COMMAND_NOT_SET:
       panic("a directory command is empty");
   }

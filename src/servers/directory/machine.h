@@ -5,6 +5,8 @@
 
 namespace wick::directory {
 
+class Counter;
+
 class Machine : public StateMachine {
  public:
   explicit Machine(NameGroup& names) : names_(names) {}
@@ -13,7 +15,7 @@ class Machine : public StateMachine {
   void reload(View& view) override;
 
  private:
-  Result<std::string> execute(Transaction& transaction, std::string_view bytes);
+  Result<std::string> execute(Transaction& transaction, Counter& counter, std::string_view bytes);
   Result<std::string> dispatch(Transaction& transaction, const stored::DirectoryCommand& command);
   Result<std::string> perform(Transaction& transaction, const stored::DirectoryCommand::Perform& command,
                               uint32_t format);

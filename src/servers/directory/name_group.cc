@@ -13,6 +13,7 @@ namespace wick::directory {
 namespace {
 
 constexpr size_t kEntriesInATurn = 1024;
+constexpr size_t kMostKeysToSweep = 16'384;
 // One may not do, since a member is away from its place while a task has moved it onto an output.
 constexpr int kMembersShown = 16;
 
@@ -27,12 +28,27 @@ bool NameGroup::pause(int tries, Instant give_up) {
   return true;
 }
 
+void NameGroup::want_sweep(const std::string& key) {
+  if (wanted_sweep_.is_whole) return;
+  // A follower does not know which of them its leader has swept.
+  if (group_.term() == 0 || wanted_sweep_.keys.size() >= kMostKeysToSweep) return want_sweep();
+  wanted_sweep_.keys.insert(key);
+  sweep_signal_.notify_all();
+}
+
+NameGroup::WantedSweep NameGroup::wait_for_sweep(Instant deadline) {
+  sweep_signal_.wait_for([&] { return wanted_sweep_.is_whole || !wanted_sweep_.keys.empty(); }, deadline);
+  wanted_sweep_.is_whole |= loop().now() >= deadline;
+  return std::exchange(wanted_sweep_, {});
+}
+
 Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const CommitOptions& options) {
   if (command.perform().has_fence() || command.prepare().has_fence() ||
       !command.perform().instances().empty())
     WICK_TRY(catalogue_.await_fences(id()));
   // A cut waits for decided transactions to end.
-  if (!command.has_cut() && !command.has_finish() && !command.has_forget()) cuts_.pause.wait();
+  if (!command.has_cut() && !command.has_totals() && !command.has_finish() && !command.has_forget())
+    cuts_.pause.wait();
   command.set_format(kFormat);
   if (!is_open(Gate::authors, group_.version())) fit_to_format_4(command);
   command.set_is_after_recovery(context_.replicas.era() != 0);
@@ -144,6 +160,14 @@ Result<proto::Inspection> NameGroup::inspect(const proto::InspectRequest& reques
       return entry.home() && entry.object() == request.home_of();
     };
     WICK_TRY(search(object, is_home, found));
+  }
+  if (found.exists() && !request.homes_of().empty()) {
+    std::set<uint64_t> wanted(request.homes_of().begin(), request.homes_of().end());
+    const auto is_the_last = [&](const stored::Entry& entry) {
+      if (entry.home() && wanted.erase(entry.object()) != 0) found.add_homes(entry.object());
+      return wanted.empty();
+    };
+    WICK_TRY(search(object, is_the_last, found));
   }
   if (found.exists() && request.sealable()) {
     // A sealed tree lies in one group, so that it can be taken apart there when it is removed.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <functional>
+#include <set>
 #include <utility>
 
 #include "servers/common/callers.h"
@@ -17,9 +18,12 @@
 #include "servers/directory/fresh_outputs.h"
 #include "servers/directory/listings.h"
 #include "servers/directory/peers.wick.h"
+#include "servers/directory/recent_changes.h"
 #include "servers/directory/records.pb.h"
 #include "servers/directory/searches.h"
 #include "servers/directory/snapshots/memory.h"
+#include "servers/directory/totals/limits.h"
+#include "servers/directory/totals/memory.h"
 
 namespace wick::directory {
 
@@ -44,13 +48,18 @@ class NameGroup {
   Catalogue& catalogue() const { return catalogue_; }
   Grants& grants() const { return grants_; }
   Listings& listings() { return listings_; }
+  RecentChanges& recent_changes() { return recent_changes_; }
   Loop& loop() const { return context_.loop(); }
   ClaimTable& claims() { return claims_; }
   Recalls& recalls() { return recalls_; }
   Courtesies& courtesies() { return courtesies_; }
   FreshOutputs& fresh_outputs() { return fresh_outputs_; }
   CutMemory& cuts() { return cuts_; }
+  TotalsMemory& totals() { return totals_; }
+  Limits& limits() { return limits_; }
   Searches& searches() { return searches_; }
+  // The directories of this group that its leader is moving. See ancestry.h.
+  std::multiset<uint64_t>& moving() { return moving_; }
   // For the machine: the hard links that the present command has moved or ended, in order.
   std::vector<stored::Link>& link_changes() { return link_changes_; }
 
@@ -109,14 +118,18 @@ class NameGroup {
   // The machine calls this when a prepared step lets go.
   void released() { released_.notify_all(); }
 
+  // The sweeper's work that is wanted at once.
+  struct WantedSweep {
+    bool is_whole = false;
+    std::set<std::string> keys = {};  // Of the history.
+  };
   void want_sweep() {
-    sweep_wanted_ = true;
+    wanted_sweep_ = {.is_whole = true};
     sweep_signal_.notify_all();
   }
-  void wait_for_sweep(Duration longest) {
-    sweep_signal_.wait_for([&] { return sweep_wanted_; }, loop().now() + longest);
-    sweep_wanted_ = false;
-  }
+  void want_sweep(const std::string& key);
+  // It is a whole one at the deadline.
+  WantedSweep wait_for_sweep(Instant deadline);
 
   // An object of any name group, and perhaps one of its entries, once neither is held.
   Result<proto::Inspection> inspect(const proto::InspectRequest& request);
@@ -165,15 +178,19 @@ class NameGroup {
   Grants& grants_;
   Group& group_;
   Listings listings_;
+  RecentChanges recent_changes_;
   Signal released_;
-  bool sweep_wanted_ = false;
+  WantedSweep wanted_sweep_;
   Signal sweep_signal_{loop()};
   ClaimTable claims_;
   Searches searches_;
+  std::multiset<uint64_t> moving_;
   std::vector<stored::Link> link_changes_;
   Courtesies courtesies_{loop()};
   FreshOutputs fresh_outputs_{loop()};
   CutMemory cuts_{loop()};
+  TotalsMemory totals_{loop()};
+  Limits limits_{*this, loop()};
   std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};
 };

@@ -5,6 +5,7 @@
 
 #include "protocol/claim_limits.h"
 #include "protocol/gates.h"
+#include "servers/common/authors.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/history.h"
 #include "servers/directory/keys.h"
@@ -12,6 +13,7 @@
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
+#include "servers/directory/shows/guards.h"
 #include "servers/directory/viewer.h"
 #include "wick/names.h"
 
@@ -62,6 +64,11 @@ bool adds_state(const NameEdit& edit) {
   return !edit.has_unlink() && !edit.has_publish() && !edit.has_set_attributes() && !edit.has_occupy();
 }
 
+// Whatever has been saved can still be named, moved, removed and restored in a tree that is over its quota.
+bool takes_space(const NameEdit& edit) {
+  return edit.has_save() || edit.has_link() || edit.has_mkdir() || edit.has_symlink() || edit.has_reserve();
+}
+
 // A lookup must find every restriction that cannot be derived. Only the service can tell if they are genuine.
 Result<void> link_foreign(const Capability& capability, const NameEdit& edit, stored::Entry& entry) {
   if (capability.grant != GrantId::none)
@@ -95,6 +102,8 @@ stored::Claim::Kind kind_on_new_directory(const proto::ClaimTerms& terms) {
 
 Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   WICK_TRY(check_batch(request));
+  if (std::ranges::any_of(request.edits(), takes_space))
+    WICK_TRY(names_.limits().require_room(call_, call_.object()));
   placement_.count_edits(request.edits_size());
   for (const NameEdit& one : request.edits()) names_.courtesies().wait_for(call_.object(), one.name());
   if (request.edits_size() > 1) WICK_TRY(inspect_removed_directories(request));
@@ -137,9 +146,10 @@ Result<void> Planner::merge_directory_steps() {
 
 Result<void> Planner::edit(const NameEdit& edit, const proto::ChangeOrigin& origin, size_t& bulk_used) {
   if (adds_state(edit)) WICK_TRY(names_.group().require_room());
+  if (edit.has_by()) WICK_TRY(check_given_author(call_, edit.by()));
   switch (edit.action_case()) {
     case NameEdit::kMkdir:
-      return mkdir(edit);
+      return mkdir(edit, origin);
     case NameEdit::kLink:
       return link(edit);
     case NameEdit::kSetAttributes:
@@ -208,6 +218,7 @@ Step& Planner::add_step(const NameEdit& edit) {
 Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
   Step& step = add_step(edit);
   step.set_shown_rights(call_.capability.rights);
+  if (edit.has_by()) *step.mutable_by() = edit.by();
   Step::Put& put = *step.mutable_put();
   put.mutable_entry()->set_kind(static_cast<uint32_t>(kind));
   put.mutable_entry()->set_serial(edit.serial());
@@ -254,20 +265,33 @@ Result<stored::Entry> Planner::existing(std::string_view name) {
   return std::move(*found.mutable_entry());
 }
 
-Result<void> Planner::mkdir(const NameEdit& edit) {
+// A job's folders are its own results, and it would wait for a commit in another group.
+size_t Planner::folders_beside_new_one(const stored::Directory& parent, const proto::ChangeOrigin& origin) {
+  if (origin.has_fence() || parent.depth() >= Placement::kBelowContainers ||
+      Placement::spreads_children_of(parent))
+    return 0;
+  if (!folders_below_) folders_below_ = placement_.count_folders_below(call_.object(), parent);
+  return (*folders_below_)++;
+}
+
+Result<void> Planner::mkdir(const NameEdit& edit, const proto::ChangeOrigin& origin) {
   const proto::Inspection parent = WICK_TRY(look(edit.name()));
   if (parent.has_entry()) return fail(Code::exists, quoted_name(edit.name()) + " exists already");
-  const GroupId group =
-      edit.mkdir() == NameEdit::WITH_PARENT ? names_.id() : placement_.group_for_child_of(parent.directory());
+  const GroupId group = edit.mkdir() == NameEdit::WITH_PARENT
+                            ? names_.id()
+                            : placement_.group_for_child_of(
+                                  parent.directory(), folders_beside_new_one(parent.directory(), origin));
   stored::Directory& child = *plan_.add(object_number(group, ObjectKind::directory, 0)).mutable_create();
   child.set_parent(call_.object());
   child.set_depth(parent.directory().depth() + 1);
   child.set_version(parent.directory().version());
   child.set_modified(edit.modified());
+  child.set_guard(guard_for_child_of(parent.directory()));
   WICK_TRY(take_claim(edit, kind_on_new_directory(edit.claim())));
   const size_t create = plan_.steps.size() - 1;
   Step::Put& put = add_put(edit, EntryKind::directory);
   put.mutable_entry()->set_home(true);
+  put.mutable_entry()->set_guard(guard_for_child_of(parent.directory()));
   plan_.steps.back().set_if_version(0);
   if (may_be_vacated(parent.directory(), edit.future_name().empty() ? edit.name() : edit.future_name()))
     WICK_TRY(raise_floor(names_, parent.directory(), put));
@@ -297,6 +321,7 @@ Result<void> Planner::link(const NameEdit& edit) {
   }
   entry.set_kind(static_cast<uint32_t>(is_file ? EntryKind::file : EntryKind::directory));
   entry.set_grant(std::to_underlying(WICK_TRY(grant_to_store(capability.grant, entry))));
+  WICK_TRY(check_link_for_shows(capability.grant, entry));
   if (is_file) claim_file();
   return {};
 }
@@ -443,13 +468,19 @@ Result<void> Planner::restore(const NameEdit& edit, const proto::ChangeOrigin& o
     if (found && found->has_entry() && !found->forgotten()) return *std::move(found);
     return fail(Code::not_found, "the history of " + quoted_name(edit.name()) + " has no such version");
   }));
-  const stored::Entry& entry = past.entry();
+  stored::Entry entry = past.entry();
+  entry.clear_guard();
   if (has_ended(names_.context(), GrantId{entry.grant()})) return grant_has_ended();
   if (is_taken_away(call_, past, origin))
     return fail(Code::denied,
                 "somebody else has taken the link " + quoted_name(edit.name()) + " away; ask them for it");
   if (entry.home()) {
     const proto::Inspection found = WICK_TRY(names_.inspect(entry.object(), {}, claimant_));
+    const stored::Directory parent = WICK_TRY(look(edit.name())).directory();
+    // A folder comes back with the guard that it had, as long as the way to it is still guarded.
+    const bool keeps_guard = parent.guard() != proto::UNGUARDED && !past.narrowed();
+    entry.set_guard(
+        std::max(guard_for_child_of(parent), keeps_guard ? past.entry().guard() : proto::UNGUARDED));
     if (found.exists() && past.narrowed()) return take_back(edit, entry, found);
     if (!found.has_directory()) return fail(Code::not_found, "the directory does not exist any more");
     if (!past.narrowed() &&
@@ -461,6 +492,9 @@ Result<void> Planner::restore(const NameEdit& edit, const proto::ChangeOrigin& o
     revive.set_generation(entry.generation());
     revive.set_planned(found.directory().version());
     revive.set_revive(call_.object());
+    revive.set_revived_guard(entry.guard());
+    // A move into it may have read its old parent before it was removed.
+    if (found.directory().parent() != call_.object()) plan_.move = {entry.object(), call_.object()};
   }
   Step::Put& put = add_put_of_stored(edit, kind_of(entry));
   *put.mutable_entry() = entry;

@@ -2,6 +2,7 @@
 #include "servers/directory/keys.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/shows/guards.h"
 #include "servers/directory/viewer.h"
 
 namespace wick::directory {
@@ -23,7 +24,34 @@ Result<GrantId> Planner::grant_to_store(GrantId linked, const stored::Entry& ent
   return stored;
 }
 
+Result<void> Planner::check_link_for_shows(GrantId linked, const stored::Entry& entry) {
+  const Capability& directory = call_.capability;
+  if (linked == directory.grant || call_.pass == names_.keys().server_pass()) return {};
+  Grants& grants = names_.grants();
+  // Whoever has the original could destroy it, or end it with their login, after a lead had reserved it.
+  const bool is_from_outside = linked == GrantId::none || entry.grant() != 0;
+  if (is_from_outside && !directory.allows(kDestroy) &&
+      WICK_TRY(grants.has_anchor(directory.grant, proto::Anchor::SHOW)))
+    return fail(Code::cross_grant, "only a lead can link something from outside into a show; copy it");
+  // A job has the grant of all the members, which would outlast its own user's.
+  if (entry.grant() != 0 && Viewer(names_, call_).kind() == Viewer::Kind::processor &&
+      WICK_TRY(grants.has_anchor(linked, proto::Anchor::SHOW)) &&
+      !WICK_TRY(grants.has_anchor(linked, proto::Anchor::MEMBER)))
+    return fail(Code::cross_grant, "a job cannot make a link that leads into a show");
+  return {};
+}
+
+// Otherwise a lead could never reserve, or forget the history of, what an artist has once moved.
+Result<Rights> Planner::rights_to_carry(const Capability& from) {
+  const Capability& to = call_.capability;
+  if (from.object == to.object || from.rights == kAllRights) return kAllRights;
+  const bool stays_in_show = from.grant == to.grant && from.allows(to.rights) &&
+                             WICK_TRY(names_.grants().has_anchor(from.grant, proto::Anchor::SHOW));
+  return stays_in_show ? kAllRights : from.rights;
+}
+
 Result<Plan> Planner::finish() {
+  for (stored::Step& step : plan_.steps) heed_guards(names_, call_.capability, step);
   const GrantId own = call_.capability.grant;
   const Viewer viewer(names_, call_);
   if (own == GrantId::none && viewer.kind() != Viewer::Kind::processor) return std::move(plan_);

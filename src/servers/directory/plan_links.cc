@@ -5,6 +5,7 @@
 #include "servers/directory/link_sets.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/shows/guards.h"
 
 namespace wick::directory {
 namespace {
@@ -21,6 +22,7 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   WICK_TRY(check_name(request.from_name()));
   WICK_TRY(check_name(request.name()));
   WICK_TRY(names_.group().require_room());
+  WICK_TRY(names_.limits().require_room(call_, call_.object()));
   placement_.count_edits(1);
   const Capability from = WICK_TRY(Capability::from_wire(request.from_directory()));
   if (from.object == call_.object() && request.from_name() == request.name())
@@ -36,6 +38,7 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   Step first = renewal_of(from.object, request.from_name(), source);
   first.set_generation(found.generation());
   first.set_shown_rights(from.rights);
+  heed_guards(names_, from, first);
 
   proto::NameEdit edit;
   edit.set_name(request.name());
@@ -44,7 +47,8 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   *second.mutable_entry() = source;
   second.mutable_entry()->clear_interim();
   second.mutable_entry()->clear_handover();
-  if (from.object != call_.object()) restrict_entry(*second.mutable_entry(), from.rights);
+  second.mutable_entry()->clear_guard();
+  restrict_entry(*second.mutable_entry(), WICK_TRY(rights_to_carry(from)));
   if (kind_of(source) == EntryKind::file) claim_file();
   WICK_TRY(claim_remote_files());
 

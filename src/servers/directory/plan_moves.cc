@@ -7,6 +7,7 @@
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sharing.h"
+#include "servers/directory/shows/guards.h"
 #include "servers/directory/viewer.h"
 
 namespace wick::directory {
@@ -78,9 +79,12 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     const uint64_t mover = author_of(call_, request.origin()).value_or(proto::Author()).account();
     WICK_TRY(check_crossing(from, call_.capability, mover));
   }
+  WICK_TRY(names_.limits().require_room(call_, call_.object(), from.object));
+  if (from.object != call_.object() && !from.allows(kDestroy))
+    WICK_TRY(names_.limits().require_retention(from.object, call_.object()));
   const proto::Inspection old = WICK_TRY(look(request.name()));
   stored::Entry entry = source.entry();
-  if (from.object != call_.object()) restrict_entry(entry, from.rights);
+  restrict_entry(entry, WICK_TRY(rights_to_carry(from)));
 
   const bool conflicts = request.has_if_version() && request.if_version() != old.entry().version();
   if (from.object == call_.object() && request.from_name() == request.name() && !conflicts) {
@@ -91,6 +95,10 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     if (!call_.capability.allows(kRead)) conceal(*unchanged.mutable_entries(0));
     plan_.reply = unchanged.SerializeAsString();
     return std::move(plan_);
+  }
+  if (!entry.home()) {
+    entry.clear_is_show();  // Taking its member off could not find it any more.
+    if (old.directory().guard() == proto::UNGUARDED) entry.clear_guard();
   }
   // A link that is moved onto its directory's home goes, and the home stays.
   const bool onto_own_home = old.entry().home() && old.entry().object() == entry.object();
@@ -141,6 +149,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   Step& leaving =
       add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version());
   leaving.set_grant(std::to_underlying(from.grant));
+  heed_guards(names_, from, leaving);
   leaving.mutable_remove()->set_moves(!narrows && !onto_own_home);
   leaving.mutable_remove()->set_narrows(narrows);
   leaving.mutable_remove()->set_renamed(onto_own_home);
@@ -172,6 +181,8 @@ Result<void> Planner::take_back(const proto::NameEdit& edit, stored::Entry entry
   request.set_home_of(entry.object());
   const proto::Inspection home = WICK_TRY(names_.inspect(request));
   entry.set_sealed(moved.directory().sealed());
+  if (moved.directory().guard() != entry.guard())
+    return fail(Code::denied, "either the folder or the one that it would come back to is reserved; copy it");
   const bool in_place = parent == call_.object() && home.name() == edit.name();
   const bool movable = home.has_entry() && !home.directory().sealed() && (rights_of(entry) & kOwn) != 0;
   entry.set_home(in_place || movable);

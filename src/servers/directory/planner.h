@@ -53,7 +53,8 @@ class Planner {
   // Has the last step take the claim, if the edit asks for one.
   Result<void> take_claim(const proto::NameEdit& edit, stored::Claim::Kind kind);
   Result<void> add_sequel(const proto::NameEdit& naming);
-  Result<void> mkdir(const proto::NameEdit& edit);
+  size_t folders_beside_new_one(const stored::Directory& parent, const proto::ChangeOrigin& origin);
+  Result<void> mkdir(const proto::NameEdit& edit, const proto::ChangeOrigin& origin);
   Result<void> link(const proto::NameEdit& edit);
   // For the last step.
   void claim_file();
@@ -74,6 +75,9 @@ class Planner {
 
   // For the entry of a capability that is being linked.
   Result<GrantId> grant_to_store(GrantId linked, const stored::Entry& entry);
+  Result<void> check_link_for_shows(GrantId linked, const stored::Entry& entry);
+  // Those that an entry keeps when it is moved or hard-linked here from that directory.
+  Result<Rights> rights_to_carry(const Capability& from);
   // Gives the steps their grants, and hands the plan over.
   Result<Plan> finish();
 
@@ -86,6 +90,7 @@ class Planner {
   uint64_t claimant_;
   const std::set<uint64_t>* changed_earlier_ = nullptr;
   bool again_ = false;
+  std::optional<size_t> folders_below_;              // The call's directory, with those that the plan makes.
   std::map<uint64_t, proto::Inspection> inspected_;  // Directories that the batch removes.
   Plan plan_;
   std::vector<std::pair<size_t, Upload>> saves_;                 // By step.

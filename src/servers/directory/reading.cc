@@ -27,10 +27,6 @@ std::unexpected<Error> no_such_name(std::string_view name) {
   return fail(Code::not_found, "there is no " + quoted_name(name));
 }
 
-bool is_fenced(View& view, const proto::Fence& fence) {
-  return fence.epoch() < number_at(view, key::fence(fence));
-}
-
 std::optional<stored::Directory> find_directory(View& view, uint64_t object) {
   auto directory = get_record<stored::Directory>(view, key::directory(object));
   if (!directory && object == kRootDirectory) directory.emplace();
@@ -133,7 +129,7 @@ void restrict_entry(stored::Entry& entry, Rights keep) {
 void export_entry(const ClusterKeys& keys, const stored::Directory& directory, Rights rights, GrantId grant,
                   std::string_view name, const stored::Entry& entry, proto::NameEntry& out) {
   const EntryKind kind = kind_of(entry);
-  rights &= shown_rights(directory, entry);
+  rights = shown_rights(directory, entry, rights);
   if (kind != EntryKind::symlink) {
     const Capability capability = kind == EntryKind::other ? foreign_capability(entry, rights)
                                                            : capability_of(keys, entry, rights, grant);
@@ -158,9 +154,12 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_links(is_counted ? entry.links() : 0);
   out.set_end_unseen(entry.end_unseen());
   out.set_interim(entry.interim());
+  out.set_grown_since(entry.grown_since());
   out.set_link_set(is_counted ? entry.link().set() : 0);
   out.set_is_output(entry.is_output());
   out.set_outdated(entry.outdated());
+  out.set_is_show(entry.is_show());
+  out.set_is_reserved(entry.guard() == proto::RESERVED);
 }
 
 void conceal(proto::NameEntry& entry) {

@@ -13,6 +13,7 @@
 #include "protocol/directory.pb.h"
 #include "protocol/record.h"
 #include "replica/group.h"
+#include "servers/common/fences.h"
 #include "servers/directory/records.pb.h"
 #include "wick/entry.h"
 
@@ -23,9 +24,6 @@ class NameGroup;
 
 std::unexpected<Error> held_up();
 std::unexpected<Error> no_such_name(std::string_view name);
-
-// Whether the attempt's changes are refused.
-bool is_fenced(View& view, const proto::Fence& fence);
 
 // The raw record, even if it is removed or held. The object must be of the view's group.
 std::optional<stored::Directory> find_directory(View& view, uint64_t object);
@@ -67,9 +65,12 @@ inline Capability capability_of(const ClusterKeys& keys, const stored::Entry& en
   return capability_of(keys, entry, kAllRights, GrantId::none);
 }
 
-// What the entry gives to a capability that has every right on the directory.
-inline Rights shown_rights(const stored::Directory& directory, const stored::Entry& entry) {
-  return rights_of(entry) & (directory.sealed() || entry.sealed() ? kRead : kAllRights);
+// What the entry gives to a capability with these rights on the directory. A reserved folder shows no `w` to
+// those who could not use it.
+inline Rights shown_rights(const stored::Directory& directory, const stored::Entry& entry,
+                           Rights held = kAllRights) {
+  if (entry.home() && entry.guard() == proto::RESERVED && (held & kDestroy) == 0) held &= ~kWrite;
+  return held & rights_of(entry) & (directory.sealed() || entry.sealed() ? kRead : kAllRights);
 }
 
 // Leaves it with only the rights that are also in `keep`.

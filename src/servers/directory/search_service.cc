@@ -39,8 +39,8 @@ Result<proto::SearchCursor> SearchService::begin(Call& /*call*/, const proto::Wa
   cursor.set_from(std::string(key::kClaims));
   // It begins within a read, so that no command is half applied.
   WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
-    names_.searches().by_group[request.group()] = {cursor.search(),
-                                                   {request.files().begin(), request.files().end()}};
+    names_.searches().by_group[request.group()] = {
+        cursor.search(), {request.files().begin(), request.files().end()}, request.through()};
     return {};
   }));
   return cursor;
@@ -74,10 +74,15 @@ Result<proto::SearchPage> SearchService::advance(Call& /*call*/, const proto::Se
     if (found == names_.searches().by_group.end() || found->second.id != cursor.search())
       return fail(Code::not_found, "the search has been given up");
     for (const stored::Entry& entry : entries) {
-      if (found->second.files.contains(entry.object())) add_found(page, entry.object(), entry.reference());
+      if (group_of(entry.object()) == cursor.group() && found->second.wants(entry.object()))
+        add_found(page, entry.object(), entry.reference());
     }
     if (!page.next().from().empty()) return page;
-    for (const auto& [file, reference] : found->second.renamed) add_found(page, file, reference);
+    for (const auto& [file, reference] : found->second.renamed) {
+      add_found(page, file, reference);
+      // Two entries with that reference may have been renamed.
+      if (found->second.through != 0) add_found(page, file, reference);
+    }
     return page;
   });
 }

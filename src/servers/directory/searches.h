@@ -16,7 +16,14 @@ namespace wick::directory {
 struct Search {
   uint64_t id = 0;
   std::unordered_set<uint64_t> files;
+  uint64_t through = 0;
   std::set<std::pair<uint64_t, uint64_t>> renamed = {};  // Files, and the references of their entries.
+
+  // For an object of the search's group.
+  bool wants(uint64_t object) const {
+    return files.contains(object) ||
+           (wick::kind_of(object) == ObjectKind::file && sequence_of(object) <= through);
+  }
 };
 
 struct MendingSearch {
@@ -28,13 +35,18 @@ struct MendingSearch {
 };
 
 struct Searches {
+  static constexpr size_t kMostRenamed = 16'384;
+
   std::map<GroupId, Search> by_group;
   std::map<GroupId, MendingSearch> for_mending;
 
   void note_rename(const stored::Entry& entry) {
     const auto search = by_group.find(group_of(entry.object()));
-    if (search != by_group.end() && search->second.files.contains(entry.object()))
+    if (search != by_group.end() && search->second.wants(entry.object())) {
       search->second.renamed.emplace(entry.object(), entry.reference());
+      // The searcher begins again.
+      if (search->second.through != 0 && search->second.renamed.size() > kMostRenamed) by_group.erase(search);
+    }
     if (const auto first = for_mending.find(kFirstNameGroup);
         first != for_mending.end() && !first->second.ended && is_only_an_entry(entry))
       first->second.renamed_links.insert(handover_of(entry));

@@ -17,12 +17,8 @@ bool ends_grants(const NameGroup& names, const stored::Step& revocation) {
 
 // The commit would be refused, and so must end nothing.
 Result<bool> is_shut_out(NameGroup& names, const proto::ChangeOrigin& origin) {
-  return names.group().query([&](View& view) -> Result<bool> {
-    const auto is_revoked = [&](uint64_t lock) { return view.get(key::revoked_lock(lock)).has_value(); };
-    return (origin.has_fence() && is_fenced(view, origin.fence())) ||
-           std::ranges::any_of(origin.instances(), [&](const auto& each) { return is_fenced(view, each); }) ||
-           std::ranges::any_of(origin.locks(), is_revoked);
-  });
+  return names.group().query(
+      [&](View& view) -> Result<bool> { return !check_fences(view, fences_of(origin)); });
 }
 
 }  // namespace

@@ -1,12 +1,18 @@
 #include "servers/directory/space_service.h"
 
+#include "protocol/gates.h"
+#include "servers/common/fences.h"
+#include "servers/common/pass_check.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/totals/totals_commands.h"
 
 namespace wick::directory {
 namespace {
 
 constexpr int kKeysInAPage = 512;
+constexpr size_t kLongestPathShown = 200;
+constexpr Duration kShortestRetention = 1s;
 
 }  // namespace
 
@@ -52,6 +58,50 @@ Result<proto::KeptPage> SpaceService::list_kept(Call& call, const proto::KeptReq
     view.scan(request.after().empty() ? prefix : prefix + request.after() + '\0', prefix_end(prefix), add);
     return page;
   });
+}
+
+Result<proto::TreeSpace> SpaceService::measure(Call& call, const proto::Nothing& /*request*/) {
+  return names_.group().query([&](View& view) -> Result<proto::TreeSpace> {
+    proto::TreeSpace space;
+    if (is_frozen(call.object())) return space;
+    const proto::TreeTally tally = read_tally(view, call.object());
+    if (has_counted(view, names_.context().replicas.era())) *space.mutable_totals() = whole_of(tally);
+    space.set_is_removed(tally.is_removed());
+    const auto limits =
+        get_record<proto::TreeLimits>(view, key::limits(call.object())).value_or(proto::TreeLimits());
+    if (limits.has_quota()) *space.mutable_quota() = limits.quota();
+    space.set_is_over(limits.is_over());
+    space.set_own_retention(limits.retention());
+    return space;
+  });
+}
+
+Result<proto::Nothing> SpaceService::set_limits(Call& call, const proto::LimitsChange& change) {
+  if (!is_open(Gate::totals, names_.group().version()))
+    return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+  if (is_frozen(call.object())) return fail(Code::denied, "a snapshot never changes");
+  if (change.retention() != 0 && Duration(change.retention()) < kShortestRetention)
+    return fail(Code::invalid, "a retention is at least 1 s");
+  stored::DirectoryCommand command;
+  proto::TotalsCommand::Limiting& limiting = *command.mutable_totals()->mutable_limit();
+  limiting.set_directory(call.object());
+  limiting.set_generation(call.generation);
+  limiting.set_grant(std::to_underlying(call.capability.grant));
+  if (!change.admin_pass().empty()) {
+    const Capability pass = WICK_TRY(Capability::from_wire(change.admin_pass()));
+    WICK_TRY(check_pass(names_.context(), pass, ObjectKind::admin_pass, kWrite));
+    limiting.set_by_administrator(true);
+  }
+  proto::LimitsChange& logged = *limiting.mutable_change();
+  *limiting.mutable_fences() = fences_of(change.origin());
+  logged.set_path(change.path().substr(0, kLongestPathShown));
+  if (change.has_bytes()) logged.set_bytes(change.bytes());
+  if (change.has_files()) logged.set_files(change.files());
+  if (change.has_retention()) logged.set_retention(change.retention());
+  WICK_TRY(names_.commit(std::move(command)));
+  // The duty does this too, but the caller's next change should find the new quota in force.
+  std::ignore = names_.limits().tell();
+  return proto::Nothing();
 }
 
 }  // namespace wick::directory

@@ -1,4 +1,4 @@
-// Says what a directory's history keeps on the disks.
+// Says what a tree takes of the disks, and sets its limits.
 #pragma once
 
 #include "protocol/space.wick.h"
@@ -13,6 +13,8 @@ class SpaceService : public proto::DirectorySpaceService {
  private:
   Result<void> verify(Call& call) override;
   Result<proto::KeptPage> list_kept(Call& call, const proto::KeptRequest& request) override;
+  Result<proto::TreeSpace> measure(Call& call, const proto::Nothing& request) override;
+  Result<proto::Nothing> set_limits(Call& call, const proto::LimitsChange& change) override;
 
   NameGroup& names_;
 };

@@ -9,6 +9,7 @@
 #include "servers/directory/keys.h"
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/shows/guards.h"
 #include "servers/directory/steps.h"
 
 namespace wick::directory {
@@ -194,7 +195,8 @@ Result<void> Steps::check_empty(const Step& step, const Subject& subject) {
 
 Result<void> Steps::check(const Step& step, const Subject& subject) {
   const stored::Directory& directory = subject.directory;
-  if (has_ended(transaction_, GrantId{step.grant()})) return grant_has_ended();
+  if (has_ended(transaction_, GrantId{step.grant()}) || has_ended(transaction_, GrantId{step.membership()}))
+    return grant_has_ended();
   if (is_held(directory, {})) return held_up();
   WICK_TRY(check_claims(step));
   if (step.has_revive() && !directory.removed()) {
@@ -209,6 +211,7 @@ Result<void> Steps::check(const Step& step, const Subject& subject) {
     if (gone) return fail(Code::not_found, "the directory does not exist any more");
     return fail(Code::bad_capability, "the directory's capability has been revoked");
   }
+  WICK_TRY(check_guards(names_, step, directory, subject.entry));
   if (!step.name().empty()) return check_name_step(step, subject);
   if (step.has_reserve()) {
     const bool shared =
@@ -229,7 +232,7 @@ Result<void> Steps::check(const Step& step, const Subject& subject) {
   }
 
   transaction_.observe({step.object()});
-  // These two steps do not wait for held names, which they do not touch. Otherwise a stream of renames could
+  // These steps do not wait for held names, which they do not touch. Otherwise a stream of renames could
   // put them off for ever.
   if (step.has_revoke() || step.has_reparent()) return {};
   if (!directory.held().empty() || (step.has_planned() && step.planned() != directory.version())) {

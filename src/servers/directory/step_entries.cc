@@ -9,6 +9,7 @@
 #include "servers/directory/link_sets.h"
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/shows/guards.h"
 #include "servers/directory/steps.h"
 #include "servers/directory/viewer.h"
 
@@ -47,6 +48,11 @@ bool only_amends(const Step::Put& put) { return put.amends() || put.set_attribut
 Ending ending_by(const Step::Put& put, const stored::Entry& old) {
   if (only_amends(put)) return put.revokes() ? Ending::revoked : Ending::amended;
   return old.interim() && old.version() == put.outgrows() ? Ending::forgotten : Ending::replaced;
+}
+
+int64_t grown_since(const Step::Put& put, const std::optional<stored::Entry>& old) {
+  if (!old || ending_by(put, *old) != Ending::forgotten) return 0;
+  return old->grown_since() != 0 ? old->grown_since() : old->changed();
 }
 
 Ending ending_by(const Step::Remove& remove) {
@@ -128,7 +134,11 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   }
   last_named_.reset();
   stored::Entry entry = WICK_TRY(new_entry(put, subject));
+  if (!only_amends(put)) inherit_guard(entry, subject.entry);
   if (step.has_by() && !only_amends(put) && !put.moves_in()) *entry.mutable_by() = step.by();
+  entry.clear_moved_by();
+  entry.set_amended(has_authors(format_) && only_amends(put));
+  if (has_authors(format_) && put.moves_in() && !only_amends(put)) *entry.mutable_moved_by() = step.by();
   if (step.has_claim() && !step.claim().staged() && subject.entry && subject.entry->has_link())
     names_.link_changes().emplace_back(placed_by(step, subject.entry->link())).set_doubted(true);
   if (step.has_claim()) {
@@ -143,6 +153,7 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
       versions_.for_entry(step.object(), step.name(), std::max(directory.version(), put.version_floor())));
   note_floor(directory, put);
   entry.set_version(directory.version());
+  entry.set_grown_since(has_authors(format_) ? grown_since(put, subject.entry) : 0);
   if (step.has_shown_rights()) {
     export_entry(names_.keys(), directory, step.shown_rights(), shown_grant(step, entry), step.name(), entry,
                  *reply_.add_entries());
@@ -171,6 +182,7 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   if (!reserved_by_another(subject, put.reservation())) end_reservation(step, subject);
   if (has_claim(step, put.uses_claim(), stored::Claim::RESERVATION))
     names_.claims().erase(transaction_, put.uses_claim());
+  count_guards(directory, subject.entry, &entry);
   const Ending ending = subject.entry ? ending_by(put, *subject.entry) : Ending::replaced;
   entries_.write(step.object(), step.name(), &entry, subject.entry ? &*subject.entry : nullptr,
                  {ending, entry.version(), &step});
@@ -203,10 +215,13 @@ Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
   later.clear_recalled_through();
   later.clear_shown_rights();
   later.clear_grant();  // What has been saved stays.
+  later.clear_membership();
+  later.clear_obeys_guards();
   later.mutable_put()->clear_source();
   later.mutable_put()->clear_needs_claim();
   later.mutable_put()->clear_tells_of_rivals();
   if (later.put().has_rewrite()) later.mutable_put()->mutable_rewrite()->clear_yields();
+  entry.clear_guard();
   *later.mutable_put()->mutable_entry() = std::move(entry);
   Step taking = step;
   *taking.mutable_claim()->mutable_pending() = std::move(later);
@@ -227,6 +242,7 @@ void Steps::remove(const Step& step, Subject& subject) {
   if (format_ < kFirstFormatWithMarks || !keep_marks_for_links(transaction_, step, directory, *subject.entry))
     clear_marks(transaction_, step, directory, false);
   end_lapsed_claims(names_, transaction_, step);
+  count_guards(directory, subject.entry, nullptr);
   directory.set_entries(directory.entries() - 1);
   directory.set_version(versions_.after(std::max(directory.version(), step.remove().version_floor())));
   entries_.write(step.object(), step.name(), nullptr, &*subject.entry,

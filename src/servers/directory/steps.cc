@@ -45,6 +45,7 @@ void Steps::invalidate(const Step& step, const Subject& subject) {
   if (step.has_set_time()) return transaction_.invalidate({step.object(), std::string(kDirectoryTime)});
   transaction_.invalidate({step.object(), step.name(), subject.entry ? subject.entry->version() : 0});
   names_.listings().forget(step.object(), step.name());
+  names_.recent_changes().note(transaction_.index(), step.object());
 }
 
 Steps::Subject Steps::load(const Step& step) {
@@ -191,12 +192,21 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
     case Step::kRevive:
       directory.set_removed(false);
       directory.set_parent(step.revive());
+      directory.set_guard(directory.show().empty() ? step.revived_guard()
+                                                   : std::max(step.revived_guard(), proto::PINNED));
       break;
     case Step::kReparent:
       directory.set_parent(step.reparent());
       break;
     case Step::kSeal:
       directory.set_sealed(true);
+      break;
+    case Step::kSetGuard:
+      directory.set_guard(step.set_guard());
+      break;
+    case Step::kMakeShow:
+      directory.set_show(step.make_show());
+      directory.set_guard(std::max(directory.guard(), proto::PINNED));
       break;
     case Step::kSetTime:
       directory.set_modified(step.set_time());

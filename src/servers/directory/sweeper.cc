@@ -14,6 +14,7 @@
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
+#include "servers/directory/totals/tallies.h"
 #include "servers/directory/versions.h"
 
 namespace wick::directory {
@@ -21,6 +22,7 @@ namespace {
 
 constexpr size_t kPageSize = 256;
 constexpr size_t kDropsAtOnce = 32;
+constexpr Duration kLongerThanAnyCall = 1min;
 
 bool has_remote_file(const NameGroup& names, const stored::Entry& entry) {
   return kind_of(entry) == EntryKind::file && group_of(entry.object()) != names.id();
@@ -81,6 +83,24 @@ bool expire_directory(NameGroup& names, Transaction& transaction, uint64_t objec
   }
   transaction.erase(key::directory(object));
   return true;
+}
+
+bool is_spent_report(std::string_view value, Duration time, Duration kept_for = 0s) {
+  const auto report = parse_record<proto::Report>(value);
+  return is_zero(report.totals()) &&
+         time - Duration(report.log_time()) >= std::max<Duration>(kept_for, kLongerThanAnyCall);
+}
+
+// A tree's retention can change, so only the directory can say how far back its history is whole.
+void note_expiry(Transaction& transaction, uint64_t object, const stored::PastEntry& past) {
+  if (past.forgotten() || !is_open(Gate::totals, transaction.version())) return;
+  auto directory = find_directory(transaction, object);
+  if (!directory ||
+      (directory->swept_through() >= past.wall_time() && directory->swept_version() >= past.ended_at()))
+    return;
+  directory->set_swept_through(std::max(directory->swept_through(), past.wall_time()));
+  directory->set_swept_version(std::max(directory->swept_version(), past.ended_at()));
+  transaction.put(key::directory(object), directory->SerializeAsString());
 }
 
 // The record, if it is to be acted on at this log time.
@@ -161,32 +181,62 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
 
 namespace {
 
+Duration shortest_retention(NameGroup& names) {
+  return std::min(names.context().settings.retention, names.limits().shortest_retention());
+}
+
 bool has_expired(const stored::PastEntry& past, Duration retention, Duration time) {
   return !past.kept() && (past.forgotten() || time - Duration(past.log_time()) >= retention);
 }
 
-// The roster is asked for the other servers' retention only once something has outlasted this one's.
+// The trees and the roster are asked for their retentions only once something has outlasted the shortest.
 Result<void> sweep_history(NameGroup& names, bool& left_some) {
   Duration read_at{};
   const Chooser old = [&](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
     read_at = time;
     auto past = parse_record<stored::PastEntry>(value);
-    if (has_expired(past, names.context().settings.retention, time)) return past;
+    if (has_expired(past, shortest_retention(names), time)) return past;
     return std::nullopt;
   };
-  std::optional<Duration> longest;
-  return each_page(names, key::kHistory, old, [&](Records records) {
-    const auto is_forgotten = [](const auto& record) { return record.second.forgotten(); };
-    if (!longest && !std::ranges::all_of(records, is_forgotten)) {
+  std::optional<Duration> of_cluster;
+  const auto retention_of = [&](uint64_t directory) {
+    const Result<std::optional<Duration>> own = names.limits().retention_of(directory);
+    if (own && !*own && !of_cluster) {
       const Result<ServerSettings> settings = committed_settings(names.context());
       left_some |= !settings;
-      longest = settings ? settings->retention : Duration::max();
+      of_cluster =
+          settings ? std::max(settings->retention, names.context().settings.retention) : Duration::max();
     }
-    if (longest)
-      std::erase_if(records,
-                    [&](const auto& record) { return !has_expired(record.second, *longest, read_at); });
+    left_some |= !own;
+    return !own ? Duration::max() : *own ? **own : *of_cluster;
+  };
+  return each_page(names, key::kHistory, old, [&](Records records) {
+    std::map<uint64_t, Duration> retentions;
+    std::erase_if(records, [&](const auto& record) {
+      if (record.second.forgotten()) return false;
+      const uint64_t directory = key::directory_in(record.first, names.id());
+      if (!retentions.contains(directory)) retentions[directory] = retention_of(directory);
+      return !has_expired(record.second, retentions.at(directory), read_at);
+    });
     return end_records(names, records, left_some);
   });
+}
+
+// Returns false if one of those that are forgotten could not be erased.
+bool sweep_forgotten(NameGroup& names, const std::set<std::string>& keys) {
+  bool left_some = false;
+  for (auto key = keys.begin(); key != keys.end(); names.loop().yield()) {
+    Records page;
+    const Result<void> read = names.group().read([&](View& view) -> Result<void> {
+      for (size_t seen = 0; seen < kPageSize && key != keys.end(); ++seen, ++key) {
+        auto past = get_record<stored::PastEntry>(view, *key);
+        if (past && past->forgotten() && !past->kept()) page.emplace_back(*key, *std::move(past));
+      }
+      return {};
+    });
+    if (!read || !end_records(names, page, left_some)) return false;
+  }
+  return !left_some;
 }
 
 // Returns false if something that has expired could not be erased.
@@ -204,9 +254,16 @@ bool sweep_once(NameGroup& names) {
                                                             : std::nullopt;
   };
   bool left_some = !put_moved_files_back(names);
+  names.limits().forget_unused();
+  const Chooser spent_report = [&](std::string_view value, Duration time) {
+    return is_spent_report(value, time, names.context().settings.retention)
+               ? std::optional(stored::PastEntry())
+               : std::nullopt;
+  };
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
   return each_page(names, key::kReservations, lapsed, end) && sweep_history(names, left_some) &&
          each_page(names, key::kLastSaves, old_save, end) &&
+         each_page(names, key::kReports, spent_report, end) &&
          each_page(names, kRevocationKeys, old_revocation, end) && !left_some;
 }
 
@@ -223,6 +280,11 @@ void expire(NameGroup& names, Transaction& transaction, std::string_view key, ui
       transaction.erase(key);
     return;
   }
+  if (key.starts_with(key::kReports)) {
+    if (const auto report = transaction.get(key); report && is_spent_report(*report, transaction.time()))
+      transaction.erase(key);
+    return;
+  }
   const auto past = get_record<stored::PastEntry>(transaction, key);
   if (!past) return;
   const stored::Entry& entry = past->entry();
@@ -232,6 +294,7 @@ void expire(NameGroup& names, Transaction& transaction, std::string_view key, ui
   if (kind_of(entry) == EntryKind::file && !has_remote_file(names, entry)) {
     names.catalogue().drop_reference(transaction, entry.object(), reference_of(entry));
   }
+  if (key.starts_with(key::kHistory)) note_expiry(transaction, object, *past);
   transaction.erase(key);
 }
 
@@ -245,9 +308,10 @@ void forget_versions(NameGroup& names, Transaction& transaction,
     past->set_forgotten(past->has_entry());
     past->clear_former();
     transaction.put(key, past->SerializeAsString());
-    names.want_sweep();
+    names.want_sweep(key);
     const std::string_view name = key::name_in_history(key);
     if (command.has_by() && std::exchange(last_name, name) != name) {
+      names.recent_changes().note(transaction.index(), key::directory_in(key, names.id()));
       Entries(transaction, format)
           .record_forgetting(key::directory_in(key, names.id()), name, versions.after(0), command.by());
     }
@@ -284,10 +348,22 @@ Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
 }
 
 void sweep(NameGroup& names) {
-  // History is in the order of names, not of time, so each round reads all of it.
-  const Duration interval = std::clamp<Duration>(names.context().settings.retention / 8, 250ms, 1h);
+  // History is in the order of names, not of time, so a whole round reads all of it.
+  constexpr int kRestsForEachRound = 10;
+  const auto interval_for = [](Duration retention) { return std::clamp<Duration>(retention / 8, 250ms, 1h); };
+  const Duration interval = interval_for(names.context().settings.retention);
   const Duration soon = std::min<Duration>(interval, 1min);
-  for (Duration pause = soon;; pause = sweep_once(names) ? interval : soon) names.wait_for_sweep(pause);
+  for (Instant due = names.loop().now() + soon;;) {
+    const NameGroup::WantedSweep wanted = names.wait_for_sweep(due);
+    if (wanted.is_whole) {
+      const Instant began = names.loop().now();
+      const Duration pause = sweep_once(names) ? interval : soon;
+      const Duration rest = kRestsForEachRound * (names.loop().now() - began);
+      due = names.loop().now() + std::min(pause, std::max(interval_for(shortest_retention(names)), rest));
+    } else if (!sweep_forgotten(names, wanted.keys)) {
+      due = std::min(due, names.loop().now() + soon);
+    }
+  }
 }
 
 }  // namespace wick::directory

@@ -11,7 +11,9 @@ proto::Derivation derivation_of(GrantId of_directory, const stored::Entry& entry
   proto::Derivation wanted;
   wanted.set_outer(std::to_underlying(of_directory));
   wanted.set_inner(entry.grant());
-  if (is_link_to_directory(entry)) *wanted.mutable_anchor() = anchor_at(entry.object(), entry.generation());
+  // A member's grant has the show as its realm already, even if the link leads to a folder in it.
+  if (is_link_to_directory(entry) && !entry.is_show())
+    *wanted.mutable_anchor() = anchor_at(entry.object(), entry.generation());
   return wanted;
 }
 
@@ -50,7 +52,17 @@ Result<std::optional<GrantId>> Viewer::ask_for_grant(const Capability& directory
   return WICK_TRY(names_.grants().derive(derivation_of(directory.grant, entry)));
 }
 
+bool Viewer::is_shown_to_all_members(const Capability& directory, const stored::Entry& entry) const {
+  return kind_ == Kind::processor && directory.grant == GrantId::none && entry.is_show() &&
+         entry.grant() != 0 && !is_frozen(directory.object);
+}
+
 std::optional<GrantId> Viewer::grant_of(const Capability& directory, const stored::Entry& entry) const {
+  if (is_shown_to_all_members(directory, entry)) {
+    proto::Derivation wanted = derivation_of(directory.grant, entry);
+    wanted.set_for_all_members(true);
+    return names_.grants().derive_at_once(wanted);
+  }
   if (const auto grant = evident(directory, entry)) return grant;
   return names_.grants().derive_at_once(derivation_of(directory.grant, entry));
 }
@@ -60,11 +72,13 @@ bool Viewer::show(const Capability& directory, const stored::Directory& record, 
   const std::optional<GrantId> grant = grant_of(directory, entry);
   const GrantId shown = grant.value_or(GrantId::ended);
   export_entry(names_.keys(), record, directory.rights, shown, name, entry, out);
+  if (is_shown_to_all_members(directory, entry))
+    out.set_content(capability_of(names_.keys(), entry, kRead, GrantId{entry.grant()}).wire());
   if (!is_old() || shown == GrantId::none || entry.object() == 0) return grant.has_value();
   // A processor shows its jobs no capability, so it can do without the grant. Anybody may pose as an old
   // desk, so that sees a dead link.
   Capability plain =
-      capability_of(names_.keys(), entry, directory.rights & shown_rights(record, entry), GrantId::none);
+      capability_of(names_.keys(), entry, shown_rights(record, entry, directory.rights), GrantId::none);
   if (kind_ == Kind::old_desk || has_ended(names_.context(), shown)) plain.check = {};
   out.set_capability(plain.wire());
   return grant.has_value();

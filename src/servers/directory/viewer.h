@@ -36,6 +36,8 @@ class Viewer {
   bool is_old() const { return kind_ == Kind::old_desk || kind_ == Kind::old_processor; }
 
  private:
+  // A processor gets one grant for all of a show's members, so that it caches the show once.
+  bool is_shown_to_all_members(const Capability& directory, const stored::Entry& entry) const;
   std::optional<GrantId> evident(const Capability& directory, const stored::Entry& entry) const;
 
   NameGroup& names_;

@@ -6,6 +6,7 @@
 #include "servers/common/callers.h"
 #include "servers/common/grants.schema.h"
 #include "servers/common/silence.h"
+#include "servers/locate/member_table.h"
 
 namespace wick::locate {
 
@@ -62,6 +63,23 @@ Result<proto::Nothing> GrantService::end(Call& /*call*/, const proto::Anchor& an
   if (told && WICK_TRY(skipped_numbers(group_)) != told_of_skipped_) told = tell_of_all_ended();
   if (!told) tell_later_();
   WICK_TRY(busy_if_silent(std::move(told)));
+  return proto::Nothing();
+}
+
+Result<proto::FoundMember> GrantService::find_member(Call& /*call*/, const proto::MemberQuery& query) {
+  return group_.query([&](View& view) { return locate::find_member(view, query); });
+}
+
+Result<proto::ShowMembers> GrantService::list_members(Call& /*call*/, const proto::MemberQuery& query) {
+  return group_.query(
+      [&](View& view) -> Result<proto::ShowMembers> { return members_of(view, query.show()); });
+}
+
+Result<proto::Nothing> GrantService::change_member(Call& /*call*/, const proto::MemberChange& change) {
+  if (!is_open(Gate::shows, group_.version())) return fail(Code::busy);
+  proto::GrantCommand command;
+  *command.mutable_change_member() = change;
+  WICK_TRY(group_.commit(MachineId::grants, command.SerializeAsString(), {}));
   return proto::Nothing();
 }
 

@@ -24,6 +24,9 @@ class GrantService final : public proto::GrantsService {
   Result<proto::GrantNumber> derive(Call& call, const proto::Derivation& wanted) override;
   Result<proto::GrantRecord> describe(Call& call, const proto::GrantNumber& grant) override;
   Result<proto::Nothing> end(Call& call, const proto::Anchor& anchor) override;
+  Result<proto::FoundMember> find_member(Call& call, const proto::MemberQuery& query) override;
+  Result<proto::ShowMembers> list_members(Call& call, const proto::MemberQuery& query) override;
+  Result<proto::Nothing> change_member(Call& call, const proto::MemberChange& change) override;
 
   Result<void> commit_end(const proto::Anchor& anchor);
   Result<void> tell(const std::function<Marks(View&, uint32_t& last)>& next_page);

@@ -6,6 +6,8 @@
 
 #include "client/leases/removed_accounts.h"
 #include "replica/skipped_numbers.h"
+#include "servers/locate/member_table.h"
+#include "servers/locate/table.h"
 
 namespace wick::locate {
 namespace {
@@ -20,12 +22,13 @@ struct Anchor {
   uint64_t generation = 0;
   uint64_t account = 0;
   uint64_t renewals = 0;
+  proto::Anchor::Kind kind = proto::Anchor::DIRECTORY;
 
   auto operator<=>(const Anchor&) const = default;
 };
 
 Anchor anchor_from(const proto::Anchor& wire) {
-  return {wire.directory(), wire.generation(), wire.account(), wire.renewals()};
+  return {wire.directory(), wire.generation(), wire.account(), wire.renewals(), wire.kind()};
 }
 
 std::string record_key(uint32_t grant) { return std::string(kRecordKeys) + big_endian(grant); }
@@ -39,6 +42,7 @@ std::string renewals_key(uint64_t account) { return "K" + big_endian(account); }
 
 bool has_ended(View& view, const Anchor& anchor) {
   return view.get(ended_key(anchor)) ||
+         (anchor.kind == proto::Anchor::MEMBER && !load_account(view, anchor.directory)) ||
          (anchor.account != 0 && anchor.renewals < number_at(view, renewals_key(anchor.account)));
 }
 
@@ -64,6 +68,7 @@ struct Anchors {
       wire.set_generation(anchor.generation);
       wire.set_account(anchor.account);
       wire.set_renewals(anchor.renewals);
+      wire.set_kind(anchor.kind);
     }
     return record;
   }
@@ -71,6 +76,15 @@ struct Anchors {
   std::set<Anchor> all;
   Anchor realm;
 };
+
+// The membership of the show that is their realm. Nothing if they have come through any other show too.
+std::optional<Anchor> membership_in(const Anchors& anchors) {
+  const auto count = [&](auto kind) { return std::ranges::count(anchors.all, kind, &Anchor::kind); };
+  if (anchors.realm.kind != proto::Anchor::SHOW || count(proto::Anchor::SHOW) != 1 ||
+      count(proto::Anchor::MEMBER) != 1)
+    return std::nullopt;
+  return *std::ranges::find(anchors.all, proto::Anchor::MEMBER, &Anchor::kind);
+}
 
 // Nothing if the grant has ended. With no anchors, none is needed.
 std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) {
@@ -97,10 +111,15 @@ std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) 
   if (anchors.all.size() > kMostAnchors ||
       std::ranges::any_of(anchors.all, [&](const Anchor& each) { return has_ended(view, each); }))
     return std::nullopt;
+  if (wanted.for_all_members())
+    std::erase_if(anchors.all, [](const Anchor& each) { return each.kind == proto::Anchor::MEMBER; });
   if (implied.all.empty()) return anchors;
   // Whoever reaches the entry later has come through its directory's realm, or has more authority than that.
   // Nothing else is implied, since anybody may have linked that directory in from outside.
   if (anchors.realm != implied.realm) {
+    // What a lead links from one place in a show to another is the show's, like all that they save there.
+    if (const auto member = membership_in(implied); member && anchors.all.contains(implied.realm))
+      anchors.all.erase(*member);
     anchors.all.erase(implied.realm);
   } else if (std::ranges::includes(implied.all, anchors.all)) {
     anchors.all.clear();
@@ -144,6 +163,8 @@ proto::GrantRecord record_of(View& view, GrantId grant) {
       .value_or(proto::GrantRecord());
 }
 
+bool has_ended(View& view, const proto::Anchor& anchor) { return has_ended(view, anchor_from(anchor)); }
+
 std::optional<GrantId> find_grant(View& view, const proto::Derivation& wanted) {
   return number_for(view, anchors_for(view, wanted));
 }
@@ -184,6 +205,8 @@ Result<std::string> GrantTable::apply(Transaction& transaction, std::string_view
   proto::GrantNumber reply;
   if (command.has_derive()) {
     reply.set_number(std::to_underlying(WICK_TRY(derive(transaction, command.derive()))));
+  } else if (command.has_change_member()) {
+    WICK_TRY(change_member(transaction, command.change_member()));
   } else if (const uint64_t account = command.end().account(); account != 0) {
     transaction.put(renewals_key(account), big_endian(number_at(transaction, renewals_key(account)) + 1));
   } else {

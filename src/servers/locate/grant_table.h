@@ -22,6 +22,7 @@ namespace wick::locate {
 // Nothing if it would have to be made.
 std::optional<GrantId> find_grant(View& view, const proto::Derivation& wanted);
 proto::GrantRecord record_of(View& view, GrantId grant);
+bool has_ended(View& view, const proto::Anchor& anchor);
 
 // Both give the marks of the next few grants after `last`, and move that on. They give nothing at the end.
 // See `RemovedAccounts`.

@@ -43,7 +43,10 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
                          std::optional<Fence> fence) {
   WICK_TRY(check_descriptor(descriptor));
   Order order;
-  order.login.root = WICK_TRY(Capability::from_wire(descriptor.root()));
+  const bool is_led = descriptor.has_by_lead();
+  order.login.root =
+      WICK_TRY(Capability::from_wire(is_led ? descriptor.by_lead().owners_root() : descriptor.root()));
+  if (is_led) order.login.leads_root = WICK_TRY(Capability::from_wire(descriptor.by_lead().leads_root()));
   order.login.file_pass = WICK_TRY(Capability::from_wire(descriptor.file_pass()));
   order.login.fence = fence;
   order.login.processor = node;

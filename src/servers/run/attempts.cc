@@ -201,6 +201,7 @@ void Attempts::leave(Placement& attempt) {
   attempt.stage = Stage::gone;
   journal_.erase(key(Table::placement, attempt.epoch()));
   pool_.release(processor_of(attempt), job.id(), attempt.record.fence().slot(), attempt.need);
+  scheduler_.note_ending(job, attempt.processor(), attempt.ending());
   backlog_.refund(job, attempt.need.cores);
   if (attempt.record.extra()) backlog_.extras().add_use(job.record.account(), -1);
   if (attempt.lasts) {
@@ -303,6 +304,7 @@ Result<std::shared_ptr<const proto::Descriptor>> Attempts::descriptor_of(Job& jo
   auto stored = WICK_TRY(journal_.get_committed<proto::Descriptor>(stored_at));
   // It is read again once the journal has caught up, since the job may not have been committed yet.
   if (!stored) stored = WICK_TRY(journal_.get<proto::Descriptor>(stored_at));
+  if (stored) WICK_TRY(jobs_.environments().restore(job.record, *stored));
   auto descriptor =
       std::make_shared<const proto::Descriptor>(std::move(stored).value_or(proto::Descriptor()));
   if (job.tasks.has_ready()) job.descriptor = descriptor;
@@ -324,6 +326,10 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   if (job.record.has_time_limit_ms()) process.set_time_limit_ms(job.record.time_limit_ms());
   if (job.record.service()) process.set_run_pass(job.record.run_pass());
   process.set_service_job(job.record.service() ? instance_of(job) : 0);
+  if (job.tasks.is_led(attempt.task())) {
+    process.mutable_by_lead()->set_owners_root(std::exchange(*process.mutable_root(), {}));
+    process.mutable_by_lead()->set_leads_root(job.record.leads_root());
+  }
   launch.set_holds_units(!job.record.uses().empty());
   launch.set_renews_units(launch.holds_units() && job.record.service() &&
                           is_open(Gate::renewed_units, journal_.version()));

@@ -43,6 +43,8 @@ class Attempts {
   void pass_epoch(uint64_t epoch);
   uint64_t take_epoch() { return ++last_epoch_; }
 
+  Result<std::shared_ptr<const proto::Descriptor>> descriptor_of(Job& job);
+
   std::shared_ptr<Placement> find(uint64_t epoch) const;
   // For one that has not ended. A loss is then recorded once this lease has run out, and withholds nothing.
   void renew_units(Placement& attempt);
@@ -68,7 +70,6 @@ class Attempts {
   void forget_victim(uint64_t epoch);
   Processor& processor_of(const Placement& attempt) { return pool_.at(attempt.processor()); }
 
-  Result<std::shared_ptr<const proto::Descriptor>> descriptor_of(Job& job);
   Result<size_t> order_size(Job& job);
   Result<proto::Launch> describe(Placement& attempt);
   void prepare_understudies(const Job& job, proto::Launch launch);

@@ -4,14 +4,15 @@
 
 #include "client/leases/passes.h"
 #include "servers/common/pass_check.h"
+#include "servers/run/leads.h"
 #include "servers/run/submission.h"
 #include "servers/run/wranglers.h"
 
 namespace wick::run {
 namespace {
 
-Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto::JobChange& change,
-                                         uint64_t caller) {
+Result<stored::Order> order_to_run_again(Farm& farm, Job& job, const proto::JobChange& change,
+                                         uint64_t caller, GrantId lead) {
   if (job.finished()) WICK_TRY(farm.jobs.require_room(job.record.account(), job.tasks.size()));
   stored::Order order;
   order.set_action(change.action() == proto::JobChange::REDO ? stored::Order::REDO : stored::Order::RETRY);
@@ -28,6 +29,9 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
         check_pass(farm.context, pass, everyone ? ObjectKind::admin_pass : ObjectKind::run_pass, kWrite));
     if (!everyone) order.set_account(sequence_of(pass.object));
   }
+  const bool is_owner = !change.run_pass().empty() && order.account() == job.record.account();
+  if (lead != GrantId::none && !everyone && !is_owner)
+    order.set_leads_root(WICK_TRY(bound_for_retry(farm, job, lead, change.leads_root())));
   if (change.has_time_limit_ms()) order.set_time_limit_ms(change.time_limit_ms());
   if (change.has_cores() || change.has_memory()) {
     order.set_cores(change.has_cores() ? change.cores() : job.record.cores());
@@ -40,7 +44,7 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
 }  // namespace
 
 Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change,
-                            uint64_t caller, uint64_t by_attempt) {
+                            uint64_t caller, GrantId lead, uint64_t by_attempt) {
   // Anyone may stop a removed user's job, but nothing may set it going.
   if (change.action() != proto::JobChange::KILL && change.action() != proto::JobChange::PAUSE) {
     const Result<void> owner = check_pass(farm.context.session, job->record.run_pass(), ObjectKind::run_pass);
@@ -61,7 +65,8 @@ Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const p
       return farm.steering.begin(job, order, by_attempt);
     case proto::JobChange::RETRY:
     case proto::JobChange::REDO:
-      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change, caller)), by_attempt);
+      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change, caller, lead)),
+                                 by_attempt);
     case proto::JobChange::PAUSE:
     case proto::JobChange::RESUME:
       job->record.set_paused(change.action() == proto::JobChange::PAUSE);

@@ -6,9 +6,11 @@
 #include "protocol/gates.h"
 #include "protocol/process_objects.h"
 #include "protocol/request_limits.h"
+#include "servers/common/callers.h"
 #include "servers/common/pass_check.h"
 #include "servers/run/job_changes.h"
 #include "servers/run/keys.h"
+#include "servers/run/leads.h"
 #include "servers/run/logs.h"
 #include "servers/run/shares.h"
 #include "servers/run/submission.h"
@@ -38,8 +40,10 @@ Result<void> JobService::verify(Call& call) {
     return context_.keys.require_server(call.capability);
   const ObjectKind kind = kind_of(call.object());
   if (kind != ObjectKind::run_pass && kind != ObjectKind::admin_pass) {
-    if (kind == ObjectKind::job) return RunService::verify(call);
-    return fail(Code::bad_capability, "that is neither a job nor a pass for the run service");
+    if (kind != ObjectKind::job || call.capability.port != call.server->port())
+      return fail(Code::bad_capability, "that is neither a job nor a pass for the run service");
+    call.generation = WICK_TRY(generation(call.object()));
+    return verify_capability(context_, call.capability, call.generation);
   }
   return check_pass(context_, call.capability, kind, 0);
 }
@@ -50,7 +54,7 @@ Result<JobService::Subject> JobService::subject(const Call& call) {
   std::shared_ptr<Job> job = WICK_TRY(farm->jobs.find(sequence_of(call.object())));
   farm->steering.wait_until_settled(*job);
   if (job->record.forgotten()) return no_such_job();
-  WICK_TRY(mint().verify(call.capability, job->record.generation()));
+  WICK_TRY(verify_capability(context_, call.capability, job->record.generation()));
   WICK_TRY(farm->attempts.admit_caller(call.attempt));
   return Subject{std::move(farm), std::move(job)};
 }
@@ -117,6 +121,8 @@ Result<proto::Granted> JobService::submit(Call& call, const proto::Submission& s
 Result<proto::JobPage> JobService::list_jobs(Call& call, const proto::JobQuery& query) {
   const bool everyone = kind_of(call.object()) == ObjectKind::admin_pass;
   const auto farm = WICK_TRY(farm_for(call, everyone ? ObjectKind::admin_pass : ObjectKind::run_pass));
+  if (!query.lead().empty())
+    return once_committed(*farm, WICK_TRY(page_for_lead(*farm, query, call.capability.rights)));
   const uint64_t account = everyone ? query.account() : sequence_of(call.object());
   return once_committed(*farm, WICK_TRY(job_page(*farm, account, query, call.capability.rights)));
 }
@@ -197,6 +203,13 @@ Result<proto::Nothing> JobService::set_share(Call& call, const proto::ShareSetti
   return proto::Nothing{};
 }
 
+Result<proto::Wrangling> JobService::get_wrangler(Call& call, const proto::Wrangling& wrangling) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
+  proto::Wrangling found = wrangling;
+  found.set_granted(WICK_TRY(is_wrangler(farm->journal, wrangling.account())));
+  return once_committed(*farm, found);
+}
+
 Result<proto::Nothing> JobService::set_wrangler(Call& call, const proto::Wrangling& wrangling) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
   run::set_wrangler(farm->journal, wrangling.account(), wrangling.granted());
@@ -234,18 +247,18 @@ Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& re
                           context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
   farm->steering.wait_until_settled(*job);
   if (revoked()) return fail(Code::bad_capability, "the job's capability has been revoked");
-  return once_committed(*farm, WICK_TRY(job_news(*farm, *job)));
+  return once_committed(*farm, WICK_TRY(job_news(*farm, *job, call.capability.grant)));
 }
 
 Result<proto::TaskPage> JobService::list_tasks(Call& call, const proto::TaskRange& range) {
   const auto [farm, job] = WICK_TRY(subject(call));
-  return once_committed(*farm, WICK_TRY(task_page(*farm, *job, range, call.capability.rights)));
+  return once_committed(*farm, WICK_TRY(task_page(*farm, *job, range, call.capability)));
 }
 
 Result<proto::TaskPage> JobService::list_running(Call& call, const proto::Nothing& /*nothing*/) {
   const auto [farm, job] = WICK_TRY(subject(call));
   if (!call.capability.allows(kWrite)) WICK_TRY(require_rights(call.capability, kRead));
-  return once_committed(*farm, running_tasks(*farm, *job, call.capability.rights));
+  return once_committed(*farm, running_tasks(*farm, *job, call.capability));
 }
 
 Result<proto::EndState> JobService::await_end(Call& call, const proto::Patience& patience) {
@@ -260,14 +273,14 @@ Result<proto::EndState> JobService::await_end(Call& call, const proto::Patience&
 
 Result<proto::LogPiecePage> JobService::list_log_pieces(Call& call, const proto::LogPieceQuery& query) {
   const auto [farm, job] = WICK_TRY(subject(call));
-  return list_pieces(context_.keys, farm->journal, *job, query);
+  return list_pieces(context_.keys, farm->journal, *job, query, call.capability.grant);
 }
 
 Result<proto::TaskCount> JobService::change(Call& call, const proto::JobChange& change) {
   const auto [farm, job] = WICK_TRY(subject(call));
   proto::TaskCount count;
   const uint64_t caller = sequence_of(call.pass.value_or(call.capability).object);
-  count.set_tasks(WICK_TRY(change_job(*farm, job, change, caller, call.attempt)));
+  count.set_tasks(WICK_TRY(change_job(*farm, job, change, caller, call.capability.grant, call.attempt)));
   count = WICK_TRY(farm->journal.answer(call, count));
   // The call waits, so that the caller's next look also finds the effects on the job's children.
   farm->steering.wait_until_settled(*job);

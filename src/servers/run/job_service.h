@@ -38,6 +38,7 @@ class JobService : public proto::RunService {
   Result<proto::Nothing> tag(Call& call, const proto::Tagging& tagging) override;
   Result<proto::Nothing> set_limit(Call& call, const proto::LimitSetting& setting) override;
   Result<proto::Nothing> set_share(Call& call, const proto::ShareSetting& setting) override;
+  Result<proto::Wrangling> get_wrangler(Call& call, const proto::Wrangling& wrangling) override;
   Result<proto::Nothing> set_wrangler(Call& call, const proto::Wrangling& wrangling) override;
   Result<proto::Nothing> end_removed(Call& call, const proto::Nothing& nothing) override;
   Result<proto::Nothing> require_vacancy(Call& call, const proto::Newcomer& newcomer) override;

@@ -167,7 +167,9 @@ void JobTable::enter(const std::shared_ptr<Job>& job) {
 void JobTable::add(const std::shared_ptr<Job>& job, proto::Descriptor descriptor, Job::Parents parents) {
   job->record.set_id(++last_id_);
   journal_.put(key(Table::last_job), key(Table::last_job, last_id_));
-  journal_.put(key(Table::descriptor, last_id_), descriptor);
+  proto::Descriptor kept = descriptor;
+  environments_.share(job->record, kept);
+  journal_.put(key(Table::descriptor, last_id_), kept);
   for (const uint64_t account : {job->record.account(), kEveryone})
     journal_.put(key(Table::listing, account, ~last_id_));
   for (const Job::Parent& parent : parents) {

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "servers/run/backlog.h"
+#include "servers/run/environments.h"
 #include "servers/run/job.h"
 #include "servers/run/journal.h"
 
@@ -34,6 +35,7 @@ class JobTable {
   Result<std::shared_ptr<Job>> find_remains(uint64_t id);
 
   const Jobs& unfinished() const { return queue_->jobs; }
+  Environments& environments() { return environments_; }
   // Fails unless the account may have one more unfinished job, with that many tasks.
   Result<void> require_room(uint64_t account, uint64_t tasks);
   // The unfinished jobs under each run pass.
@@ -107,6 +109,7 @@ class JobTable {
   Loop& loop_;
   Journal& journal_;
   Backlog& backlog_;
+  Environments environments_{loop_, journal_};
   uint64_t last_id_ = 0;
   uint64_t last_version_ = 0;
 

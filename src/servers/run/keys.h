@@ -19,6 +19,7 @@ enum class Table : char {
   finished = 'j',      // job -> Job
   child = 'c',         // job, a job that depends on it -> nothing
   descriptor = 'd',    // job -> Descriptor
+  environment = 'i',   // base -> a Descriptor with only an environment; base, job -> nothing
   tasks = 't',         // job, page -> TaskPage
   attempt = 'a',       // job, task, number -> Attempt
   logs = 'l',          // job, epoch -> an Attempt with only its logs' files

@@ -96,11 +96,11 @@ Result<void> keep_piece(const ServerContext& context, Journal& journal, Placemen
 }
 
 Result<proto::LogPiecePage> list_pieces(const ClusterKeys& keys, Journal& journal, const Job& job,
-                                        const proto::LogPieceQuery& query) {
+                                        const proto::LogPieceQuery& query, GrantId grant) {
   proto::LogPiecePage page;
   const auto add = [&](std::string_view, std::string_view bytes) {
     proto::Ending logs = parse_record<proto::Attempt>(bytes).ending();
-    restrict_logs(keys, logs);
+    restrict_logs(keys, logs, grant);
     proto::LogPiece& piece = *page.add_pieces();
     *piece.mutable_out() = logs.out();
     *piece.mutable_err() = logs.err();
@@ -111,10 +111,16 @@ Result<proto::LogPiecePage> list_pieces(const ClusterKeys& keys, Journal& journa
   return page;
 }
 
-void restrict_logs(const ClusterKeys& keys, proto::Ending& ending) {
+void restrict_logs(const ClusterKeys& keys, proto::Ending& ending, GrantId grant) {
   for (proto::Log* log : logs_of(ending)) {
     const std::optional<Capability> file = stored_file_of(keys, *log);
-    const std::optional<Capability> readable = file ? file->restricted(kRead) : std::nullopt;
+    std::optional<Capability> readable = file ? file->restricted(kRead) : std::nullopt;
+    if (readable && grant != GrantId::none) {
+      // A processor has named the file, so only a genuine capability may be minted again.
+      const bool is_genuine = keys.mint().verify(*readable, log->file_generation()).has_value();
+      readable = is_genuine ? std::optional(keys.make(file->object, log->file_generation(), kRead, grant))
+                            : std::nullopt;
+    }
     log->set_file(readable ? readable->wire() : "");
   }
 }

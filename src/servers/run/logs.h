@@ -17,10 +17,10 @@ Result<void> keep_logs(const ServerContext& context, Journal& journal, const Pla
 Result<void> keep_piece(const ServerContext& context, Journal& journal, Placement& attempt,
                         const proto::LogPiece& piece);
 Result<proto::LogPiecePage> list_pieces(const ClusterKeys& keys, Journal& journal, const Job& job,
-                                        const proto::LogPieceQuery& query);
+                                        const proto::LogPieceQuery& query, GrantId grant);
 
 // What a job's readers may see: the files become read-only.
-void restrict_logs(const ClusterKeys& keys, proto::Ending& ending);
+void restrict_logs(const ClusterKeys& keys, proto::Ending& ending, GrantId grant);
 Result<void> destroy_logs(const ServerContext& context, const proto::Ending& ending);
 
 }  // namespace wick::run

@@ -203,8 +203,12 @@ Processor* Pool::idlest(const Filter& passes) const {
 }
 
 bool Pool::is_busier(const Processor& one, const Processor& other) const {
-  const auto on_machine = [&](const Processor& each) { return machines_.at(parts_.at(each.id()).ip).tasks; };
-  return one.slots_in_use() > other.slots_in_use() || on_machine(one) > on_machine(other);
+  return one.slots_in_use() > other.slots_in_use() || machine_of(one).tasks > machine_of(other).tasks;
+}
+
+bool Pool::is_much_busier(const Processor& one, const Processor& other) const {
+  return one.slots_in_use() > other.slots_in_use() ||
+         machine_of(one).tasks > machine_of(other).tasks + machine_of(one).slots / 3;
 }
 
 void Pool::save(Processor& processor) {

@@ -143,6 +143,8 @@ class Pool {
   size_t count_up() const { return listings_.size(); }
   // Whether it or its machine runs more tasks than the other's.
   bool is_busier(const Processor& one, const Processor& other) const;
+  // The same, but its machine may have a third of its slots more in use.
+  bool is_much_busier(const Processor& one, const Processor& other) const;
   // Whether any that is up, busy or not, passes the filter.
   bool any_up(const Filter& passes) const;
 
@@ -172,6 +174,9 @@ class Pool {
     std::vector<std::string> tags;
   };
 
+  const Machine& machine_of(const Processor& processor) const {
+    return machines_.at(parts_.at(processor.id()).ip);
+  }
   void list_by_tag(Processor& processor);
   void change_machine(uint32_t ip, const std::function<void(Machine&)>& change);
   Processor& enter(stored::Processor record);

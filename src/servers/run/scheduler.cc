@@ -56,7 +56,7 @@ Processor* Scheduler::idlest_sharing(const Job& job, const Pool::Filter& fits) {
 }
 
 // A warm cache only breaks ties, because sharing a processor while another idles costs more than a cold
-// start.
+// start. Only a job that reads much takes a somewhat busier machine, whose link it then hardly needs.
 Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   const auto fits = [&](const Processor& processor) {
     if (!processor.cleared_for.empty() && job.record.rushed_at() == 0) return false;
@@ -65,6 +65,16 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   if (Processor* sharing = idlest_sharing(job, fits)) return sharing;
   Processor* idlest = pool_.idlest(fits);
   if (idlest == nullptr) return nullptr;
+  if (warmth_.is_hungry(job.record.similarity())) {
+    Processor* best = nullptr;
+    for (const uint64_t id : warmth_.processors_that_ran(job.record.similarity())) {
+      Processor& processor = pool_.at(id);
+      if (fits(processor) && !pool_.is_much_busier(processor, *idlest) &&
+          (best == nullptr || pool_.is_busier(*best, processor)))
+        best = &processor;
+    }
+    if (best != nullptr) return best;
+  }
   for (const uint64_t id : warmth_.processors_for(job.record.similarity())) {
     Processor& processor = pool_.at(id);
     if (fits(processor) && !pool_.is_busier(processor, *idlest)) return &processor;

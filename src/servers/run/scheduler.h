@@ -33,6 +33,9 @@ class Scheduler {
   // For a job that has just started. Of the processors that would get the next two of its kind, this gives
   // those that lack its program. The caller must have them fetch it.
   std::vector<const Processor*> choose_understudies(const Job& job);
+  void note_ending(const Job& job, uint64_t processor, const proto::Ending& ending) {
+    warmth_.note_ending(job.record.similarity(), processor, ending);
+  }
   bool is_emptying(uint64_t processor) const { return processor == last_held_; }
 
  private:

@@ -16,7 +16,8 @@ bool changes_needs(const Order& order) {
   return order.has_cores() || order.has_memory() || order.has_time_limit_ms();
 }
 
-void queue_again(Job& job, uint32_t task) {
+void queue_again(Job& job, uint32_t task, bool by_lead) {
+  job.tasks.set_led(task, by_lead);
   job.tasks.set(task, {.state = proto::WAITING, .attempts = job.tasks[task].attempts});
 }
 
@@ -109,6 +110,7 @@ Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& o
     if (order.action() != Order::SKIP && changed > 0) job->record.set_why(order.why());
     if (job->record.service() && runs_again(order) && changed > 0)
       job->record.set_revivals(job->record.revivals() + 1);
+    if (!order.leads_root().empty() && changed > 0) job->record.set_leads_root(order.leads_root());
     if (order.has_cores()) job->record.set_cores(order.cores());
     if (order.has_memory()) job->record.set_memory(order.memory());
     if (order.has_time_limit_ms()) job->record.set_time_limit_ms(order.time_limit_ms());
@@ -132,7 +134,7 @@ void Steering::apply(Job& job, const Pass& pass, Span& rest) {
     if (job.tasks[task].state == proto::RUNNING) {
       attempts_.stop(job.running.at(task), *next);
     } else if (next == proto::WAITING) {
-      queue_again(job, task);
+      queue_again(job, task, !pass.order.leads_root().empty());
     } else {
       job.set_state(task, *next);
     }
@@ -233,7 +235,7 @@ void Steering::follow_stale(Job& job, Span slice, bool redo, StaleTasks& stale) 
     if (again || state == proto::WAITING || state == proto::CANCELLED) stale.add(job, task);
     if (!again) continue;
     if (state != proto::RUNNING) {
-      queue_again(job, task);
+      queue_again(job, task, /*by_lead=*/false);
       continue;
     }
     stored::Placement& running = attempts_.find(job.running.at(task))->record;

@@ -7,6 +7,7 @@
 #include "client/jobs/frame_tokens.h"
 #include "protocol/descriptor.h"
 #include "protocol/job_pass.h"
+#include "servers/common/callers.h"
 #include "servers/common/first_generation.h"
 #include "servers/common/shared_settings.h"
 #include "servers/run/job_root.h"
@@ -77,7 +78,7 @@ Result<Job::Parent> find_parent(Farm& farm, const proto::Dependency& dependency,
     return fail(Code::invalid, "a job can only depend on another job");
   }
   std::shared_ptr<Job> job = WICK_TRY(farm.jobs.find(sequence_of(capability.object)));
-  WICK_TRY(farm.context.keys.mint().verify(capability, job->record.generation()));
+  WICK_TRY(verify_capability(farm.context, capability, job->record.generation()));
   WICK_TRY(require_rights(capability, kRead));
   if (dependency.frame_by_frame() && (!has_frames || job->chunks().empty())) {
     return fail(Code::invalid, "to depend frame by frame, both jobs need frames");

@@ -47,6 +47,7 @@ Result<void> erase_remains(ServerContext& context, Journal& journal, JobTable& j
   for (const Table table : {Table::attempt, Table::logs, Table::piece})
     WICK_TRY(erase_all(context, journal, key(table, id)));
   journal.erase(key(Table::descriptor, id));
+  if (job != nullptr) WICK_TRY(jobs.environments().release(job->record));
   if (job != nullptr && WICK_TRY(is_outcome_needed(journal, jobs, *job))) {
     journal.put(key(Table::expiry, journal.time().count(), id));
   } else {

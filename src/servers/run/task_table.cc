@@ -63,6 +63,13 @@ void TaskTable::set(uint32_t task, Task value) {
   if (changed_pages_.empty() || changed_pages_.back() != page) changed_pages_.push_back(page);
 }
 
+bool TaskTable::is_led(uint32_t task) const { return (pages_.at(task / kPageSize).led & bit_of(task)) != 0; }
+
+void TaskTable::set_led(uint32_t task, bool is_led) {
+  uint64_t& led = pages_.at(task / kPageSize).led;
+  led = (led & ~bit_of(task)) | (is_led ? bit_of(task) : 0);
+}
+
 void TaskTable::set_readiness(uint32_t task, Readiness readiness) {
   WICK_CHECK(readiness == Readiness::not_ready || tasks_.at(task).state == proto::WAITING);
   uint64_t& fresh = pages_.at(task / kPageSize).fresh;
@@ -92,6 +99,7 @@ void TaskTable::load(const stored::TaskPage& page) {
     set(page.first() + static_cast<uint32_t>(i),
         {page.states(i), static_cast<uint8_t>(page.retries(i)), page.attempts(i)});
   }
+  pages_.at(page.first() / kPageSize).led = page.led();
   news_ = {};
   changed_pages_.clear();
 }
@@ -101,6 +109,7 @@ std::vector<stored::TaskPage> TaskTable::take_changed_pages() {
   for (const uint32_t number : std::set(changed_pages_.begin(), changed_pages_.end())) {
     stored::TaskPage& page = pages.emplace_back();
     page.set_first(number * kPageSize);
+    page.set_led(pages_[number].led);
     for (uint32_t task = page.first(); task < std::min(page.first() + kPageSize, size()); ++task) {
       page.add_states(tasks_[task].state);
       page.add_attempts(tasks_[task].attempts);

@@ -65,6 +65,10 @@ class TaskTable {
   // The span of the tasks that have ended, or whose ending has changed, since this was last called.
   Span take_news() { return std::exchange(news_, {}); }
 
+  // Whether a show's lead was the last to queue it. It is stored with the task's next `set`.
+  bool is_led(uint32_t task) const;
+  void set_led(uint32_t task, bool is_led);
+
   void set_readiness(uint32_t task, Readiness readiness);
   bool has_ready() const { return fresh_count_ > 0 || !after_failure_.empty(); }
   size_t ready_count() const { return fresh_count_ + after_failure_.size(); }
@@ -79,6 +83,7 @@ class TaskTable {
     std::array<uint64_t, proto::Progress_ARRAYSIZE> in_state{};
     uint64_t attempted = 0;
     uint64_t fresh = 0;
+    uint64_t led = 0;
   };
 
   std::vector<Task> tasks_;

@@ -100,23 +100,26 @@ bool matches(const Job& job, const proto::JobQuery& query) {
   const auto same_letter = [](unsigned char one, unsigned char other) {
     return std::tolower(one) == std::tolower(other);
   };
-  return (query.states().empty() || std::ranges::count(query.states(), job.state()) > 0) &&
+  return (query.show().empty() || job.record.show() == query.show()) &&
+         (query.states().empty() || std::ranges::count(query.states(), job.state()) > 0) &&
          (query.name().empty() || !std::ranges::search(job.record.name(), query.name(), same_letter).empty());
 }
 
-proto::Attempt for_readers(const Farm& farm, proto::Attempt attempt) {
-  restrict_logs(farm.context.keys, *attempt.mutable_ending());
+proto::Attempt for_readers(const Farm& farm, proto::Attempt attempt, GrantId grant) {
+  restrict_logs(farm.context.keys, *attempt.mutable_ending(), grant);
   return attempt;
 }
 
-proto::Attempt running_attempt(Farm& farm, const Placement& attempt, Rights rights) {
+proto::Attempt running_attempt(Farm& farm, const Placement& attempt, const Capability& held) {
+  // A processor knows of no grants, so a lead must not get the right to signal from it.
+  const Rights rights = held.rights & (held.grant == GrantId::none ? kRead | kWrite : kRead);
   proto::Attempt shown = attempt.record.attempt();
   shown.clear_ending();
   // The command may be running before this leader has heard so, and its process lasts until it is recorded.
   if (attempt.stage >= Placement::Stage::ordered && attempt.ending().cause() != proto::Ending::LOST) {
     const Processor& processor = farm.pool.at(attempt.record.fence().processor());
     const uint64_t generation = attempt.job->record.generation();
-    shown.set_process(processor.capability(attempt.epoch(), rights & (kRead | kWrite), generation).wire());
+    shown.set_process(processor.capability(attempt.epoch(), rights, generation).wire());
     shown.set_address(processor.record.address());
   }
   return shown;
@@ -148,7 +151,8 @@ Result<uint32_t> lost_attempt(Farm& farm, uint64_t job, uint32_t task, uint32_t 
 // Up to `limit` ids, newest first, and where the next page starts.
 Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& query,
                           std::vector<uint64_t>& ids) {
-  const bool searching = !query.name().empty() || !query.states().empty();
+  const bool searching =
+      !query.name().empty() || !query.states().empty() || (!query.show().empty() && query.limit() != 1);
   const size_t limit = searching ? kMaxJobsPerPage : std::clamp(query.limit(), 1U, kMaxJobsPerPage);
   if (query.latest_failures()) {
     WICK_TRY(
@@ -175,9 +179,9 @@ Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& q
 
 }  // namespace
 
-Capability job_capability(const Farm& farm, const Job& job, Rights rights) {
+Capability job_capability(const Farm& farm, const Job& job, Rights rights, GrantId grant) {
   return farm.context.keys.make(object_number(kRunGroup, ObjectKind::job, job.id()), job.record.generation(),
-                                rights, GrantId::none);
+                                rights, grant);
 }
 
 proto::JobStatus job_status(Farm& farm, const Job& job) {
@@ -209,7 +213,7 @@ proto::JobStatus job_status(Farm& farm, const Job& job) {
   return status;
 }
 
-Result<proto::JobNews> job_news(Farm& farm, const Job& job) {
+Result<proto::JobNews> job_news(Farm& farm, const Job& job, GrantId grant) {
   proto::JobNews news;
   *news.mutable_status() = job_status(farm, job);
   news.set_version(job.version);
@@ -218,24 +222,24 @@ Result<proto::JobNews> job_news(Farm& farm, const Job& job) {
   const uint32_t number = job.tasks[task].attempts;
   *news.mutable_deciding_task() = task_status(job, task);
   if (job.last_attempt && job.last_attempt->task() == task && job.last_attempt->number() == number) {
-    *news.mutable_deciding() = for_readers(farm, *job.last_attempt);
+    *news.mutable_deciding() = for_readers(farm, *job.last_attempt, grant);
   } else if (number > 0) {
     const auto attempt =
         WICK_TRY(farm.journal.get<proto::Attempt>(key(Table::attempt, job.id(), task, number)));
     if (!attempt) return fail(Code::not_found, "the job has been forgotten");
-    *news.mutable_deciding() = for_readers(farm, *attempt);
+    *news.mutable_deciding() = for_readers(farm, *attempt, grant);
   }
   if (job.record.has_outputs() && !job.record.service() && !is_done(news.deciding_task().state()))
     news.set_doubtful_attempt(WICK_TRY(lost_attempt(farm, job.id(), task, number)));
   return news;
 }
 
-proto::TaskPage running_tasks(Farm& farm, const Job& job, Rights rights) {
+proto::TaskPage running_tasks(Farm& farm, const Job& job, const Capability& held) {
   proto::TaskPage page;
   for (const auto& [task, epoch] : job.running) {
     const std::shared_ptr<Placement> attempt = farm.attempts.find(epoch);
-    proto::Attempt shown = running_attempt(farm, *attempt, rights);
-    if ((rights & kRead) == 0) {
+    proto::Attempt shown = running_attempt(farm, *attempt, held);
+    if (!held.allows(kRead)) {
       page.add_attempts()->set_process(shown.process());
       page.mutable_attempts()->rbegin()->set_address(shown.address());
       continue;
@@ -247,7 +251,8 @@ proto::TaskPage running_tasks(Farm& farm, const Job& job, Rights rights) {
   return page;
 }
 
-Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskRange& range, Rights rights) {
+Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskRange& range,
+                                  const Capability& held) {
   farm.journal.budget().wait();
   proto::TaskPage page;
   const uint32_t first = std::min(range.first(), job.tasks.size());
@@ -269,7 +274,7 @@ Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskR
   for (auto each = job.running.lower_bound(first); each != job.running.lower_bound(end); ++each) {
     const std::shared_ptr<Placement> attempt = farm.attempts.find(each->second);
     page.mutable_tasks(static_cast<int>(attempt->task() - first))->set_node(attempt->record.attempt().node());
-    found[{attempt->task(), attempt->record.attempt().number()}] = running_attempt(farm, *attempt, rights);
+    found[{attempt->task(), attempt->record.attempt().number()}] = running_attempt(farm, *attempt, held);
   }
   if (attempts == 0) return page;
   // A task with too many attempts for one page gets a page to itself, with only the latest.
@@ -277,7 +282,8 @@ Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskR
   WICK_TRY(farm.journal.scan(key(Table::attempt, job.id(), first, oldest), key(Table::attempt, job.id(), end),
                              2 * kAttemptsPerPage, [&](std::string_view, std::string_view bytes) {
                                const auto attempt = parse_record<proto::Attempt>(bytes);
-                               found[{attempt.task(), attempt.number()}] = for_readers(farm, attempt);
+                               found[{attempt.task(), attempt.number()}] =
+                                   for_readers(farm, attempt, held.grant);
                              }));
   for (auto& [order, attempt] : found) {
     if (range.outcomes()) add_outcome(*page.mutable_tasks(static_cast<int>(attempt.task() - first)), attempt);
@@ -286,7 +292,8 @@ Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskR
   return page;
 }
 
-Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights) {
+Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights,
+                                GrantId grant) {
   if (query.states_size() > proto::Progress_ARRAYSIZE) return fail(Code::invalid, "name each state once");
   proto::JobPage page;
   std::vector<uint64_t> ids;
@@ -300,7 +307,9 @@ Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQu
     farm.steering.wait_until_settled(*WICK_TRY(job));
     if (!matches(**job, query)) continue;
     proto::JobStatus& status = *page.add_jobs() = job_status(farm, **job);
-    status.set_capability(job_capability(farm, **job, rights).wire());
+    // The founder's jobs have the whole name space, so no lead chooses when they run.
+    const bool is_withheld = grant != GrantId::none && (*job)->record.account() == kFounderAccount;
+    status.set_capability(job_capability(farm, **job, is_withheld ? rights & kRead : rights, grant).wire());
     bytes += status.ByteSizeLong();
     if (bytes < kMaxPageBytes && std::cmp_less(page.jobs_size(), query.limit())) continue;
     if (!query.latest_failures()) page.set_next(id);

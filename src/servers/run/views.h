@@ -5,14 +5,17 @@
 
 namespace wick::run {
 
-Capability job_capability(const Farm& farm, const Job& job, Rights rights = kAllRights);
+Capability job_capability(const Farm& farm, const Job& job, Rights rights = kAllRights,
+                          GrantId grant = GrantId::none);
 
 proto::JobStatus job_status(Farm& farm, const Job& job);
-Result<proto::JobNews> job_news(Farm& farm, const Job& job);
-// `rights` are the caller's, for the processes of running attempts.
-Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskRange& range, Rights rights);
-proto::TaskPage running_tasks(Farm& farm, const Job& job, Rights rights);
-Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights);
+Result<proto::JobNews> job_news(Farm& farm, const Job& job, GrantId grant);
+// `held` is the caller's capability, from which those of processes and logs follow.
+Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskRange& range,
+                                  const Capability& held);
+proto::TaskPage running_tasks(Farm& farm, const Job& job, const Capability& held);
+Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights,
+                                GrantId grant = GrantId::none);
 proto::PoolStatus pool_status(Farm& farm);
 
 }  // namespace wick::run

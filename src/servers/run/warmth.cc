@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMostProcessors = 32;  // For each key.
 constexpr size_t kMostKeys = 100'000;
+constexpr uint64_t kLongWaitUs = 1'000'000;
+// Once they are placed well, they wait less.
+constexpr uint32_t kEndingsToForgetHunger = 64;
 constexpr uint64_t kProgramBits = ~uint64_t{0} << 40;
 
 std::array<uint64_t, 2> keys_of(uint64_t similarity) { return {similarity, similarity & kProgramBits}; }
@@ -27,12 +30,27 @@ void Warmth::note(uint64_t similarity, uint64_t processor) {
   for (const uint64_t key : keys_of(similarity)) note_under(key, processor);
 }
 
+void Warmth::note_ending(uint64_t similarity, uint64_t processor, const proto::Ending& ending) {
+  const auto found = histories_.find(similarity);
+  if (found == histories_.end() || ending.cause() != proto::Ending::EXITED) return;
+  const auto& waits = ending.waits().total_us();
+  uint32_t& hunger = found->second.hunger;
+  const bool has_waited = waits.size() > proto::Waits::BYTES && waits[proto::Waits::BYTES] > kLongWaitUs;
+  hunger = has_waited ? kEndingsToForgetHunger : std::max(hunger, 1U) - 1;
+  note_under(similarity, processor);
+}
+
+bool Warmth::is_hungry(uint64_t similarity) const {
+  const auto found = histories_.find(similarity);
+  return found != histories_.end() && found->second.hunger > 0;
+}
+
 void Warmth::note_understudy(uint64_t similarity, uint64_t processor) {
   note_under(similarity & kProgramBits, processor);
 }
 
 void Warmth::note_under(uint64_t key, uint64_t processor) {
-  auto& [visits, recurs] = histories_[key];
+  auto& [visits, recurs, hunger] = histories_[key];
   recurs = !visits.empty();
   if (visits.empty()) oldest_first_.push_back(key);
   auto visit = std::ranges::find(visits, processor, &Visit::processor);
@@ -49,13 +67,17 @@ bool Warmth::recurs(uint64_t similarity) const {
   return found != histories_.end() && found->second.recurs;
 }
 
+std::vector<uint64_t> Warmth::processors_that_ran(uint64_t similarity) const {
+  std::vector<uint64_t> processors;
+  if (const auto found = histories_.find(similarity); found != histories_.end())
+    std::ranges::transform(found->second.visits, std::back_inserter(processors), &Visit::processor);
+  return processors;
+}
+
 std::vector<uint64_t> Warmth::processors_for(uint64_t similarity) const {
   std::vector<uint64_t> processors;
-  for (const uint64_t key : keys_of(similarity)) {
-    const auto found = histories_.find(key);
-    if (found == histories_.end()) continue;
-    for (const Visit& visit : found->second.visits) processors.push_back(visit.processor);
-  }
+  for (const uint64_t key : keys_of(similarity))
+    std::ranges::copy(processors_that_ran(key), std::back_inserter(processors));
   return processors;
 }
 

@@ -81,7 +81,6 @@ class Holdings {
   Result<void> note_large(const BlobId& blob);
   Result<bool> is_large(const BlobId& blob);
   Result<void> release(const BlobId& blob);
-  bool has_writer(const BlobId& blob) const { return writers_.contains(blob); }
   // Whether a writer has lately said on which servers it relies, and so sees to the upload's copies itself.
   bool is_tended(const BlobId& blob) const;
   // Since its writer was last heard from.

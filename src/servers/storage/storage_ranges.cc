@@ -1,4 +1,5 @@
 // The first loop's part in reads by ranges: it answers what a shard could not, so that next time it can.
+#include "client/files/leaf_digests.h"
 #include "client/files/peer_maps.h"
 #include "servers/common/callers.h"
 #include "servers/storage/storage_services.h"
@@ -67,6 +68,21 @@ Result<proto::Nothing> Storage::read_range(Call& call, const proto::Nothing& /*r
   context_.loop().counter("file_bytes_served_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = joined({known.proof.slice(cut->of_proof.begin, cut->of_proof.size()), *std::move(bytes)});
   return proto::Nothing();
+}
+
+Result<proto::VouchReply> Storage::vouch(Call& call, const proto::VouchRequest& request) {
+  if (request.node().chunks_size() != 1 || request.first() >= kFanOut ||
+      request.first() % kChunksVouchedAtOnce != 0)
+    return fail(Code::invalid, "the request for digests is malformed");
+  const ChunkId node = WICK_TRY(identify(request.node().chunks(0)));
+  // Checking the file has brought this server up to date on removed accounts.
+  WICK_TRY(admit_caller(context_, call));
+  proto::VouchReply reply;
+  reply.set_keys(issue_keys(call, request.node()));
+  const Bytes digests =
+      WICK_TRY(digest_lists_.get(node.first, node.second, request.first(), [&] { return read_node(node); }));
+  reply.set_leaf_digests(std::string(digests.view()));
+  return reply;
 }
 
 Result<proto::TellReply> Storage::tell(Call& call, const proto::TellRequest& request) {

@@ -84,7 +84,7 @@ Result<void> Storage::permit(const Capability& capability, ObjectKind kind, Righ
 
 Result<void> Storage::verify(Call& call) {
   if (call.operation == kProbeCall || call.operation == kReadRangeCall) return {};
-  if (call.operation == kReadCall || call.operation == kTellCall) {
+  if (call.operation == kReadCall || call.operation == kTellCall || call.operation == kVouchCall) {
     WICK_TRY(admit_caller(context_, call));
     return {};
   }
@@ -94,6 +94,9 @@ Result<void> Storage::verify(Call& call) {
 }
 
 Result<void> Storage::relay(proto::StoreRequest request, const Bytes& bulk) {
+  // In a crowd the chunk would time out on its way, so the writer sends both copies.
+  kernel::Ranges* own = kernel::Ranges::of(context_.session.kernel());
+  if (own != nullptr && own->gives_turns()) return fail(Code::busy);
   const proto::ServerRecord* other = find_server(*context_.session.locator().known(), request.relay_to());
   if (other == nullptr) return fail(Code::unavailable);
   const Via via{context_.loop().now() + kRelayTime, WICK_TRY(Port::from_wire(other->port())), bulk};
@@ -125,6 +128,8 @@ Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& 
     *reply.mutable_receipt() = WICK_TRY(for_writer(holdings_.seal_again(blob)));
     return reply;
   }
+  const auto storing = storing_.emplace(blob, false);
+  const Finally stored([&] { storing_.erase(storing); });
   Threads relaying(context_.loop());
   if (request.relay_to() != 0 && request.seal_size() == 0) {
     relaying.spawn([&] { reply.set_relayed(relay(request, call.message.bulk).has_value()); });
@@ -141,9 +146,9 @@ Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& 
     WICK_TRY(for_writer(
         holdings_.put(blob, chunks, Need::ordinary, request.in_long_stream() ? Lane::stream : Lane::bulk)));
   }
-  // The writer may have released the upload while a slow disk took these chunks.
-  const bool is_wanted = request.seal_size() > 0 || holdings_.has_writer(blob);
-  if (request.is_large() && is_wanted) WICK_TRY(for_writer(holdings_.note_large(blob)));
+  if (request.is_large() && !storing->second) WICK_TRY(for_writer(holdings_.note_large(blob)));
+  // The writer may have released the upload while a slow disk took these chunks, or this seal.
+  if (storing->second) WICK_TRY(for_writer(holdings_.release(blob)));
   relaying.join();
   return reply;
 }
@@ -218,7 +223,9 @@ Result<proto::CheckReply> Storage::check(Call& /*call*/, const proto::CheckReque
 }
 
 Result<proto::Nothing> Storage::release(Call& /*call*/, const proto::UploadChunk& request) {
-  WICK_TRY(holdings_.release(WICK_TRY(blob_named(request.secret()))));
+  const BlobId blob = WICK_TRY(blob_named(request.secret()));
+  for (auto [each, last] = storing_.equal_range(blob); each != last; ++each) each->second = true;
+  WICK_TRY(holdings_.release(blob));
   return proto::Nothing();
 }
 
@@ -272,6 +279,7 @@ Result<Bytes> Storage::read_chunk(const ChunkId& chunk, const proto::ReadRequest
   if (request.complaint()) {
     std::ignore = reporting_damage(blob, [&] { return leaf_hashes_.recheck(blob, hash); });
     ranges_->set_chunk(blob, hash, {});
+    digest_lists_.doubt_all();
     return Bytes();
   }
   const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves());

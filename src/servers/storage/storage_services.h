@@ -1,8 +1,11 @@
 // The holdings as others see them, on this server's own port: clients upload and read, and servers copy.
 #pragma once
 
+#include <map>
+
 #include "protocol/file.wick.h"
 #include "servers/storage/blob_owners.h"
+#include "servers/storage/digest_lists.h"
 #include "servers/storage/leaf_hash_cache.h"
 #include "servers/storage/range_warrants.h"
 #include "servers/storage/records.wick.h"
@@ -34,6 +37,7 @@ class Storage : public proto::StorageService {
   Result<proto::StorageSpace> space(Call& call, const proto::Nothing& request) override;
   Result<proto::ReadReply> read(Call& call, const proto::ReadRequest& request) override;
   Result<proto::Nothing> read_range(Call& call, const proto::Nothing& request) override;
+  Result<proto::VouchReply> vouch(Call& call, const proto::VouchRequest& request) override;
   Result<proto::TellReply> tell(Call& call, const proto::TellRequest& request) override;
   Result<proto::ProbeReply> probe(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> expect(Call& call, const proto::ExpectRequest& request) override;
@@ -60,11 +64,14 @@ class Storage : public proto::StorageService {
   Result<Hash> hash_of_chunk(const RangeTable::SavedFile& file, uint64_t chunk);
 
   ServerContext& context_;
+  // Each store in progress, and whether its upload has been released since.
+  std::multimap<BlobId, bool> storing_;
   Holdings& holdings_;
   Repairer& repairer_;
   BlobOwners owners_;
   Tracker tracker_;
   LeafHashCache leaf_hashes_{holdings_};
+  DigestLists digest_lists_{context_.loop(), leaf_hashes_};
   std::shared_ptr<RangeTable> ranges_ = std::make_shared<RangeTable>(kReadRangeCall);
   RangeWarrants warrants_{context_, holdings_.shelves(), *ranges_};
   Semaphore readers_;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <map>
+#include <ranges>
 
 #include "client/names/name_calls.h"
 #include "tools/bench/name_work.h"
@@ -22,6 +24,7 @@ constexpr size_t kMaxUnfinishedCalls = 16384;
 // Catching up in one batch would keep the replies waiting, and need a new stack for every call.
 constexpr size_t kMostCallsAtOnce = 32;
 constexpr Duration kSlowCall = 350ms;
+constexpr Duration kCacheUsedEvery = 200ms;
 
 Result<Target> in_show(const Client& user, const PlannedJob& job, const std::string& path) {
   return Names(user).target("/" + job.show + "/" + path);
@@ -64,6 +67,29 @@ Result<void> look_up(const Client& client, const Stage& stage, TreeName name) {
   const Entry entry = WICK_TRY(name_calls::fetch_entry(client, stage.archive_leaves[name.leaf], {&file, 1}));
   if (entry.serial != name.serial()) return fail(Code::corrupt, "a call gave a wrong answer");
   return {};
+}
+
+// Seven nodes in ten are processors, whose jobs keep using their caches, and so a lease of every group.
+void use_caches(const Share& share, const StudioOptions& options, const Stage& stage,
+                Measurements& measured) {
+  Loop& loop = share.clients.front().session.loop();
+  std::map<Port, const File*> in_each_group;
+  for (const File& file : stage.files) in_each_group.emplace(file.capability.port, &file);
+  Threads threads(loop);
+  for (size_t node = 0; node < share.clients.size(); ++node) {
+    if ((node * share.stride + share.index) % 10 >= 7) continue;
+    for (const File* file : in_each_group | std::views::values) {
+      threads.spawn([&, node, file] {
+        loop.sleep_until(share.start + Duration(loop.random_below(kCacheUsedEvery.count())));
+        for (; loop.now() < share.start + options.duration && !interrupted; loop.sleep_for(kCacheUsedEvery)) {
+          const Duration at = loop.now() - share.start;
+          if (const Result<Bytes> read = Files(share.clients[node]).read(*file, 0, file->size); !read)
+            measured.failed_calls.add(read.error(), share.names[node], at, loop.now() - share.start);
+        }
+      });
+    }
+  }
+  threads.join();
 }
 
 }  // namespace
@@ -152,6 +178,7 @@ Measurements make_calls(const Share& share, const StudioOptions& options, double
   measured.longest_call_by_tenth.resize(options.duration / 100ms + 1);
   for (const std::string& name : share.names) measured.longest_calls.push_back({name});
   Threads threads(loop);
+  if (options.real_shape) threads.spawn([&] { use_caches(share, options, stage, measured); });
   size_t overdue = 0;
   for (Instant at = share.start + gap(); at < share.start + options.duration && !interrupted; at += gap()) {
     if (at > loop.now()) {

@@ -58,6 +58,7 @@ void check_options(const Command& command, const StudioOptions& options) {
   require("--loss", options.loss_percent, 0, 50);
   require("--round-trip, in ms,", options.round_trip / 1.0ms, 0, 1000);
   require("--threads", options.threads, 0, 256);
+  if (options.real_shape && options.shows != 0) command.wrong_usage("--real-shape has its own three shows");
   if (options.archive.empty() != (options.archived_files == 0))
     command.wrong_usage("--archive and --archived-files go together");
   const auto now = static_cast<double>(std::time(nullptr));
@@ -190,6 +191,8 @@ Result<void> bench_studio_command(Command& command) {
   command.option("--archive", options.archive,
                  "draw the calls, and one more kind of job, from this --tree of `wick bench names`");
   command.option("--archived-files", options.archived_files, "how many files that tree has");
+  command.flag("--real-shape", options.real_shape,
+               "three uneven shows, deep paths, whole environments, published folders and leases");
   command.flag("--keep", keep, "leave the data, the users and their jobs in the cluster");
   command.flag("--progress", options.progress, "name each phase on stderr as it begins");
   std::string through;

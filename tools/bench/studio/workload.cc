@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <set>
 
@@ -17,6 +18,28 @@ constexpr size_t kMostShows = 8;
 constexpr size_t kJobsPerShow = 60;
 constexpr size_t kUsersPerShow = 3;
 constexpr size_t kShots = 8;
+// In the real shape, the show of each user. All the users are equally busy.
+constexpr std::array<size_t, 24> kUnevenShows = {0, 1, 0, 2, 0, 1, 0, 0, 0, 1, 0, 2,
+                                                 0, 1, 0, 0, 0, 1, 0, 2, 0, 1, 0, 0};
+constexpr size_t kVariables = 60;
+
+// About 3.5 KB, of which a little differs between one user's jobs.
+void add_environment(PlannedJob& job, size_t number) {
+  for (size_t index = 0; index < kVariables; ++index) {
+    job.environment.push_back(fmt::format("STUDIO_PACKAGE_{0}_ROOT=/opt/{1}/user{2}/packages/{0}/1.{0}.0",
+                                          index, job.show, job.user));
+  }
+  job.environment.push_back(fmt::format("STUDIO_TAKE={}", number));
+}
+
+// The job then copies an output into a new folder, and renames that into another.
+void add_publishing(PlannedJob& job, const std::string& made, const std::string& published) {
+  const std::string script = R"(made=$1 published=$2 output=$3; shift 3
+"$@" && mkdir "$made" && cp "$output" "$made/result" && mv "$made" "$published")";
+  job.arguments.insert(job.arguments.begin(), {"sh", "-c", script, "sh", made, published, job.outputs.at(0)});
+  job.outputs.push_back(published + "/result");
+  job.leavings.push_back(published);
+}
 
 class Planner {
  public:
@@ -60,14 +83,23 @@ PlannedJob Planner::plan_job(const Kind& kind, size_t user, bool first_of_kind) 
   need(kind.software, first_of_kind ? job.show + "/" + kSoftwareFolder : kSoftwareFolder);
   need(kind.library, job.show);
 
-  const std::string work = fmt::format("work/user{}", user);
-  const std::string shot = fmt::format("frames/shot{}", random_.below(kShots));
+  const size_t which = random_.below(kShots);
+  const std::string top = fmt::format("sequences/sq{}/shots/sh{}/lighting", which % 3, which);
+  const std::string work = options_.real_shape ? fmt::format("work/user{}/assets/props/v1", user)
+                                               : fmt::format("work/user{}", user);
+  const std::string shot = options_.real_shape ? top + "/renders/v1" : fmt::format("frames/shot{}", which);
   for (const std::string& folder : {work, shot}) folders_.insert(job.show + "/" + folder);
   kind.plan(job, {.random = random_,
                   .software = std::string(first_of_kind ? "./" : "../") + kSoftwareFolder,
                   .work = fmt::format("{}/job{}", work, number),
                   .frame = fmt::format("{}/frame{}", shot, number),
                   .archived_files = options_.archived_files});
+  if (options_.real_shape) {
+    folders_.insert(fmt::format("{}/{}/published", job.show, top));
+    add_environment(job, number);
+    add_publishing(job, fmt::format("{}/take{}", work, number),
+                   fmt::format("{}/published/take{}", top, number));
+  }
   job.recipe.folder = job.show;
   return job;
 }
@@ -78,9 +110,10 @@ Workload Planner::plan() && {
   if (count == 0) return {};
   const size_t shows =
       options_.shows > 0 ? options_.shows : std::clamp<size_t>(count / kJobsPerShow, 1, kMostShows);
-  const size_t users = shows * kUsersPerShow;
+  const size_t users = options_.real_shape ? kUnevenShows.size() : shows * kUsersPerShow;
   for (size_t user = 0; user < users; ++user)
-    workload_.show_of_user.push_back(fmt::format("show{}", user % shows));
+    workload_.show_of_user.push_back(
+        fmt::format("show{}", options_.real_shape ? kUnevenShows.at(user) : user % shows));
 
   // Independent uniform times are a Poisson stream with an exact count. The kinds have equal shares.
   std::vector<Duration> times;

@@ -30,6 +30,7 @@ struct StudioOptions {
   int64_t start_at = 0;  // In seconds since 1970, or 0 for at once.
   uint32_t threads = 0;  // 0: as many as the rates need.
   bool progress = false;
+  bool real_shape = false;
   std::string archive;  // A tree of files that `wick bench names` has made, or empty.
   size_t archived_files = 0;
 

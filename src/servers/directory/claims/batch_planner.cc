@@ -6,14 +6,13 @@
 #include "protocol/claim_limits.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/shows/guards.h"
 
 namespace wick::directory {
 namespace {
 
 using proto::BatchRequest;
 
-// A directory that a job has made is not near the top, where new ones are spread over the groups.
-constexpr uint32_t kDepthOfNewDirectories = 3;
 constexpr size_t kLooksAtOnce = 32;
 
 class BatchPlanner {
@@ -30,6 +29,8 @@ class BatchPlanner {
     for (int index = 0; index < request_.parts_size(); ++index) WICK_TRY(add_part(index));
     if (homes_ != made_.size()) return fail(Code::invalid, "each new directory needs one name");
     for (const auto& [object, made] : made_) WICK_TRY(check_is_attached(object));
+    if (!made_.empty())
+      WICK_TRY(names_.group().read(std::bind_front(&BatchPlanner::guard_new_directories, this)));
     // The times are set last, since every other step changes its directory's time.
     std::ranges::move(times_, std::back_inserter(plan_.steps));
     return std::move(plan_);
@@ -40,6 +41,7 @@ class BatchPlanner {
     size_t step = 0;
     uint64_t parent = 0;
     uint64_t generation = 0;
+    size_t home_step = 0;
   };
 
   // A claim that this batch takes may inherit numbers from an earlier one.
@@ -58,7 +60,8 @@ class BatchPlanner {
     const uint64_t generation = WICK_TRY(spare_generation(made.spare_of()));
     made_.at(made.object()).generation = new_claims_[made.claim().id()] = generation;
     stored::Step& step = plan_.add(made.object());
-    step.mutable_create()->set_depth(kDepthOfNewDirectories);
+    // Nothing below a job's directory is spread for its depth.
+    step.mutable_create()->set_depth(Placement::kBelowContainers);
     step.set_spare_of(made.spare_of());
     *step.mutable_claim() =
         WICK_TRY(new_claim(call_, made.claim(), request_.origin().claimant(), stored::Claim::DIRECTORY));
@@ -121,6 +124,7 @@ class BatchPlanner {
       step.set_generation(call.generation);
       step.set_grant(std::to_underlying(call.capability.grant));
       step.set_set_time(part.modified());
+      heed_guards(names_, call.capability, step);
     }
     return {};
   }
@@ -138,15 +142,18 @@ class BatchPlanner {
   Result<void> add_home(const Call& call, const BatchRequest::Home& home) {
     WICK_TRY(check_name(home.name()));
     WICK_TRY(names_.group().require_room());
+    WICK_TRY(names_.limits().require_room(call, call.object()));
     const auto made = made_.find(home.object());
     if (made == made_.end() || made->second.parent != 0 || home.mode() > 07777)
       return fail(Code::invalid, "each new directory needs one name");
     ++homes_;
     made->second.parent = call.object();
     plan_.steps[made->second.step].mutable_create()->set_parent(call.object());
+    made->second.home_step = plan_.steps.size();
     stored::Step& step = plan_.add(call.object());
     step.set_generation(call.generation);
     step.set_name(home.name());
+    heed_guards(names_, call.capability, step);
     step.set_if_version(0);
     step.set_shown_rights(call.capability.rights);
     step.set_grant(std::to_underlying(call.capability.grant));
@@ -169,6 +176,19 @@ class BatchPlanner {
         }));
     if (!may_be_vacated(parent, step.name()) && !vacated_.contains({step.object(), step.name()})) return {};
     return raise_floor(names_, parent, *step.mutable_put());
+  }
+
+  Result<void> guard_new_directories(View& view) {
+    std::map<uint64_t, proto::Guard> guards;  // For the children of each directory that exists already.
+    for (const auto& [object, made] : made_) {
+      uint64_t above = made.parent;
+      while (made_.contains(above)) above = made_.at(above).parent;
+      if (!guards.contains(above))
+        guards[above] = guard_for_child_of(find_directory(view, above).value_or(stored::Directory()));
+      plan_.steps[made.step].mutable_create()->set_guard(guards[above]);
+      plan_.steps[made.home_step].mutable_put()->mutable_entry()->set_guard(guards[above]);
+    }
+    return {};
   }
 
   Result<void> check_is_attached(uint64_t object) const {

@@ -180,6 +180,7 @@ class CutMachine {
 Result<std::string> apply_cut_command(NameGroup& names, Transaction& transaction, const CutCommand& command,
                                       uint32_t format) {
   if (has_ended(transaction, GrantId{command.grant()})) return grant_has_ended();
+  WICK_TRY(check_fences(transaction, command.fences()));
   if (command.has_generation())
     WICK_TRY(load_directory(transaction, command.directory(), command.generation()));
   CutMachine machine(names, transaction, format);

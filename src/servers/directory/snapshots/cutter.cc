@@ -18,7 +18,9 @@ using proto::CuttingStub;
 
 constexpr size_t kMostInARound = 128;
 constexpr size_t kMostWaiting = 1024;
-// A pause ends by itself, in case the cutter has died. Each failed round allows twice as long.
+// A pause ends by itself, in case the cutter has died. Each failed round allows twice as long, and each
+// whole one a few times what it took, so that a slow cluster does not fail its way up for every snapshot.
+constexpr int kPauseMargin = 4;
 constexpr Duration kFirstPause = 200ms;
 constexpr Duration kLongestPause = 1600ms;
 // So a stream of snapshots pauses the writers for about a tenth of the time.
@@ -79,7 +81,8 @@ void Cutter::run_rounds() {
       wishes.push_back(waiting_.front());
     const Result<void> outcome = run_round(wishes, longest_pause);
     const bool was_disturbed = !outcome && outcome.error().code == Code::version_conflict;
-    longest_pause = was_disturbed ? std::min(2 * longest_pause, kLongestPause) : kFirstPause;
+    longest_pause =
+        std::clamp(was_disturbed ? 2 * longest_pause : kPauseMargin * paused_, kFirstPause, kLongestPause);
     ++names_.loop().counter(outcome ? "snapshot_rounds_total" : "snapshot_rounds_failed_total");
     answer_all(outcome ? outcome : held_up());
   }
@@ -144,7 +147,10 @@ Result<void> Cutter::run_round(const Wishes& wishes, Duration longest_pause) {
   const Duration paused = std::min(names_.loop().now() - began, longest_pause);
   rest_until_ =
       names_.loop().now() + (is_whole ? std::min(kRestsForEachPause * paused, kLongestRest) : paused);
-  if (is_whole) return {};
+  if (is_whole) {
+    paused_ = paused;
+    return {};
+  }
   drop_everywhere(names_, round);
   return fail(Code::version_conflict);
 }

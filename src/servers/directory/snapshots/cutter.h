@@ -67,6 +67,7 @@ class Cutter : public proto::CuttingService {
   std::deque<std::shared_ptr<Wish>> waiting_;
   Signal changed_{names_.loop()};
   uint64_t last_id_ = 0;
+  Duration paused_{};  // By the last round that was whole.
   Instant rest_until_ = Instant::min();
 };
 

@@ -23,6 +23,7 @@ void show_event(const stored::PastEntry& past, proto::Endings::Ending& ending) {
   shown.set_changed(former.changed());
   shown.set_modified(former.has_modified() ? former.modified() : former.changed());
   shown.set_serial(former.serial());
+  shown.set_grown_since(former.grown_since());
   shown.set_links(former.links());
   ending.set_object(former.object());
   ending.set_is_event(true);
@@ -38,15 +39,19 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
   const Viewer viewer(names, call);
   const std::string prefix = key::history_of(capability.object, {});
   const int64_t now = names.loop().wall_time();
-  const Duration retention = std::min(known_settings(names.context()).retention, Duration(now));
+  Duration retention = known_settings(names.context()).retention;
+  if (request.since() < now - retention.count())
+    retention = WICK_TRY(names.limits().retention_of(capability.object)).value_or(retention);
+  retention = std::min(retention, Duration(now));
   return names.read([&](View& view) -> Result<proto::Endings> {
     const stored::Directory directory = WICK_TRY(open_even_if_removed(view, names, capability));
     if (!directory.held().empty()) return held_up();
     view.observe({capability.object});
     proto::Endings page;
-    page.set_whole_since(is_open(Gate::authors, names.group().version())
-                             ? std::max(now - retention.count(), events_since(view, now))
-                             : now);
+    page.set_whole_since(
+        is_open(Gate::authors, names.group().version())
+            ? std::max({now - retention.count(), events_since(view, now), directory.swept_through()})
+            : now);
     int keys = 0;
     bool has_grants = true;
     const auto add = [&](std::string_view key, std::string_view value) {

@@ -117,6 +117,7 @@ Result<proto::Nothing> SnapshotService::remove(Call& call, const proto::Snapshot
   WICK_TRY(check_name(request.name()));
   CutCommand command = command_on(call);
   command.set_remove(request.name());
+  *command.mutable_fences() = fences_of(request.origin());
   WICK_TRY(remove_named(std::move(command), &call));
   return proto::Nothing();
 }

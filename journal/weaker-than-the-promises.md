@@ -1,6 +1,6 @@
-# Where the manual was weaker than the brief
+# Where the manual was weaker than the five promises
 
-An independent reading of 0.3.0's manual listed the places where it promised less than the brief. Each is settled here in one of three ways: the code
+An independent reading of 0.3.0's manual listed the places where it promised less than Wick set out to. Each is settled here in one of three ways: the code
 changed, the case is an open bug in the README, or the words were right. Adding an exception to a promise was not an option.
 
 | The manual said | Verdict | Why |
@@ -24,7 +24,7 @@ changed, the case is an open bug in the README, or the words were right. Adding 
 | In an isolated job, `close` returns before the save | Right | Nothing leaves the job before its saves are done, and it fails if one does. The rule `steps` checks that |
 | A path can show a lower version once a tree is moved into place | Right | A version belongs to a name in one directory. The move gave the ancestor's name a higher one, and the path now leads to another directory |
 | Removing a user and expelling a node need every group | Right | They change every group, and success must mean that none admits the user. They fail loudly, and a second try finishes |
-| Servers with a round trip near 0.2 s answer nothing | Right | The brief is for one site, and the failure is loud. The independent check of the tests found that 0.3.0 works at 200 ms, and fails and recovers at 250 |
+| Servers with a round trip near 0.2 s answer nothing | Right | Wick is for one site, and the failure is loud. The independent check of the tests found that 0.3.0 works at 200 ms, and fails and recovers at 250 |
 | A recovery may lose acknowledged changes | Right | It is the operator's choice once a majority's disks are gone, and it first says what may be lost |
 | A Python handler must check rights itself | Right | Wick rejects forged and altered capabilities before the handler. Only the service knows what its operations need |
 | A forged port gives `unavailable` | Right | That is a rejection. An unknown port cannot be told from a service that is moving |

@@ -1,0 +1,198 @@
+#include "kernel/link/link_window.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "kernel/timing.h"
+
+namespace wick::kernel {
+namespace {
+
+constexpr Duration kQueueAllowance = 1500us;
+constexpr int64_t kSmallestWindow = 16 << 10;
+// Tracers in a window: while the link is full, and while they only watch for that.
+constexpr int64_t kTracersWhenFull = 16;
+constexpr int64_t kTracersOtherwise = 4;
+constexpr int64_t kWorthATracer = 8 << 10;
+// A window that was too small and met no queue grows by at least this part.
+constexpr int64_t kLeastGrowth = 32;
+constexpr size_t kLeastSamples = 4;
+constexpr size_t kMostSamples = 64;
+constexpr unsigned kTracersInDrain = 8;
+// A drain costs about half a round trip of the link's time.
+constexpr int kRoundsBetweenDrains = 64;
+constexpr int kRoundsBeforeSecondOpinion = 3;
+// If shrinking for so many rounds has not ended the delay, the path may have got longer.
+constexpr unsigned kMostSlowRounds = 6;
+constexpr double kDrainsRemembered = 6;
+// Loss is judged for so many tracers at once, when so many later ones have been sent and the last is back.
+constexpr uint32_t kJudgedTogether = 48;
+constexpr uint32_t kStragglers = 32;
+// At a loss of 30% each way, about this share of tracers brings no receipt.
+constexpr double kMostOwnLoss = 0.55;
+constexpr double kFirstCeilingStep = 1.0 / 256;
+constexpr Duration kPaceSlack = 100us;
+constexpr Duration kLongestTryGap = 100ms;
+
+int64_t scaled(int64_t bytes, double factor) {
+  return static_cast<int64_t>(static_cast<double>(bytes) * factor);
+}
+
+double ratio(Duration part, Duration whole) { return std::chrono::duration<double>(part) / whole; }
+
+}  // namespace
+
+int64_t LinkWindow::room(Instant now) const {
+  if (now < paced_until_) return 0;
+  return now >= next_try() ? limit_ : limit_ - load();
+}
+
+Instant LinkWindow::next_room() const {
+  return load() < limit_ ? paced_until_ : std::max(paced_until_, next_try());
+}
+
+Instant LinkWindow::next_try() const {
+  const Duration first = round_trip_ + kQueueAllowance;
+  return last_progress_ + doubled(first, tries_ / 2, std::max(first, kLongestTryGap));
+}
+
+Duration LinkWindow::time_for(int64_t bytes) const {
+  return std::chrono::duration_cast<Duration>(round_trip_ * (static_cast<double>(bytes) / window_));
+}
+
+// A burst that overflows a short queue takes the tracer behind it along, so a try has one in front too.
+std::optional<uint32_t> LinkWindow::before_burst(ChannelId channel, Instant now) {
+  if (load() < limit_ || now < next_try()) return std::nullopt;
+  ++tries_;
+  last_progress_ = now;
+  return trace(channel, false, now);
+}
+
+std::optional<uint32_t> LinkWindow::on_sent(ChannelId channel, size_t bytes, Instant now) {
+  const bool had_room = load() < limit_;
+  if (had_room) last_progress_ = now;
+  sent_ += static_cast<int64_t>(bytes);
+  if (ceiling_ < kLargestWindow && ceiling_ < 2 * window_)
+    paced_until_ = std::max(paced_until_, now - kPaceSlack) + time_for(static_cast<int64_t>(bytes)) * 7 / 8;
+  const bool is_full = held_in_round_ || held_in_last_round_;
+  const int64_t gap = std::min(limit_ / kTracersOtherwise,
+                               is_full ? std::max(limit_ / kTracersWhenFull, kWorthATracer) : limit_);
+  if (sent_ - traced_ < gap) return std::nullopt;
+  return trace(channel, drain_ == Drain::sending && had_room, now);
+}
+
+uint32_t LinkWindow::trace(ChannelId channel, bool is_of_drain, Instant now) {
+  traced_ = sent_;
+  tracers_.resize(kRemembered);
+  tracer(next_serial_) = {channel, sent_, load(), now, is_of_drain};
+  if (is_of_drain && ++drain_tracers_ == kTracersInDrain) {
+    drain_ = Drain::awaited;
+    drained_at_ = sent_;
+  }
+  return next_serial_++;
+}
+
+void LinkWindow::on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now) {
+  if (tracers_.empty() || next_serial_ - 1 - serial >= kRemembered) return;
+  Tracer& returned = tracer(serial);
+  if (returned.channel != channel || std::exchange(returned.has_returned, true)) return;
+  const Sample sample{std::max<Duration>(now - returned.sent_at - waited, 1us), returned.load};
+  if (returned.is_of_drain && drain_ != Drain::over && drain_samples_.size() < kTracersInDrain)
+    drain_samples_.push_back(sample);
+  if (samples_.size() < kMostSamples) samples_.push_back(sample);
+  if (returned.position <= confirmed_) return;
+
+  const int64_t left = returned.position - std::exchange(confirmed_, returned.position);
+  last_progress_ = now;
+  tries_ = 0;
+  newest_returned_ = serial;
+  judge_loss(serial);
+  if (confirmed_ > round_ends_at_ && samples_.size() >= kLeastSamples) end_round();
+  // A rise is spread over the round, since all of it at once would be a burst.
+  limit_ = std::min(window_, limit_ + (drain_ == Drain::sending ? 0 : left));
+}
+
+LinkWindow::Sample LinkWindow::lower_quartile(std::vector<Sample>& samples) {
+  std::ranges::sort(samples, {}, &Sample::round_trip);
+  return samples[samples.size() / 4];
+}
+
+void LinkWindow::end_round() {
+  const auto [latest, load] = lower_quartile(samples_);
+  round_trip_ = latest;
+  const Duration target = empty_round_trip_ * 9 / 8 + kQueueAllowance;
+  const uint32_t traced = newest_returned_ - std::exchange(round_began_with_, newest_returned_);
+  returned_share_ += (std::min(1.0, static_cast<double>(samples_.size()) / traced) - returned_share_) / 2;
+  if (drain_ == Drain::awaited && round_ends_at_ >= drained_at_) end_drain();
+  if (drain_ == Drain::over) {
+    // What a full queue has dropped met no delay, but was not carried either.
+    const double carried = latest < target ? std::min(1.0, returned_share_ / (1 - own_loss_)) : 1;
+    int64_t aim = scaled(load, carried * ratio(target, latest));
+    if (latest < target) {
+      aim = held_in_round_ ? std::clamp(aim, window_ + window_ / kLeastGrowth, 2 * window_) : window_;
+    } else {
+      aim = std::min(aim, window_);
+    }
+    aims_[rounds_++ % aims_.size()] = aim;
+    const int64_t best = std::ranges::max(aims_);
+    slow_rounds_ = best < window_ && latest > target * 5 / 4 ? slow_rounds_ + 1 : 0;
+    window_ = best < window_ ? (window_ + best) / 2 : std::max(window_, aim);
+    window_ = std::max(std::min(window_, ceiling_), kSmallestWindow);
+    if (--rounds_until_drain_ <= 0 || slow_rounds_ >= kMostSlowRounds) begin_drain();
+  }
+  samples_.clear();
+  held_in_last_round_ = std::exchange(held_in_round_, false);
+  round_ends_at_ = sent_;
+}
+
+void LinkWindow::begin_drain() {
+  drain_ = Drain::sending;
+  drain_tracers_ = slow_rounds_ = 0;
+  limit_ =
+      std::max(scaled(window_ / 2, returned_share_ * std::min(1.0, ratio(empty_round_trip_, round_trip_))),
+               int64_t{1});
+}
+
+void LinkWindow::end_drain() {
+  drain_ = Drain::over;
+  drains_ = std::min(drains_ + 1, kDrainsRemembered);
+  own_loss_ += (1 - static_cast<double>(drain_samples_.size()) / kTracersInDrain - own_loss_) / drains_;
+  own_loss_ = std::min(own_loss_, kMostOwnLoss);
+  rounds_until_drain_ = kRoundsBeforeSecondOpinion;
+  if (drain_samples_.empty()) return;
+  const Duration measured = lower_quartile(drain_samples_).round_trip;
+  drain_samples_.clear();
+  is_second_opinion_ = !is_second_opinion_ && std::chrono::abs(measured - empty_round_trip_) >
+                                                  empty_round_trip_ / 8 + kQueueAllowance / 4;
+  if (!is_second_opinion_) rounds_until_drain_ = kRoundsBetweenDrains;
+  const std::array before = empty_round_trips_.value_or(std::array{measured, measured, measured});
+  std::array latest = empty_round_trips_.emplace(std::array{measured, before[0], before[1]});
+  std::ranges::sort(latest);
+  empty_round_trip_ = latest[1];
+}
+
+void LinkWindow::judge_loss(uint32_t returned) {
+  if (next_serial_ - judged_ > kRemembered) judged_ = next_serial_ - kRemembered;
+  if (static_cast<int32_t>(returned - judged_) < static_cast<int32_t>(kJudgedTogether + kStragglers)) return;
+  double loss = 0;
+  int64_t load = 0;
+  for (uint32_t count = 0; count < kJudgedTogether; ++count, ++judged_) {
+    loss += tracer(judged_).has_returned ? 0 : 1.0 / kJudgedTogether;
+    load = std::max(load, tracer(judged_).load);
+  }
+  // Both figures are from small samples.
+  const double by_chance = own_loss_ + 0.05 + 4 * std::sqrt(own_loss_ * (1 - own_loss_) / kJudgedTogether);
+  if (loss <= by_chance) {
+    ceiling_step_ = std::min(2 * ceiling_step_, 1.0);
+    ceiling_ = std::min(scaled(ceiling_, 1 + ceiling_step_), kLargestWindow);
+    return;
+  }
+  // Tracers follow bursts, and so are dropped more often than other packets.
+  const double factor = std::clamp(std::sqrt((1 - loss) / (1 - own_loss_)), 0.5, 0.95);
+  window_ = ceiling_ = std::max(scaled(std::min(window_, load), factor), kSmallestWindow);
+  judged_ = next_serial_;
+  // If the last cut did not help, the path's own loss may have risen.
+  if (std::exchange(ceiling_step_, kFirstCeilingStep) == kFirstCeilingStep) rounds_until_drain_ = 0;
+}
+
+}  // namespace wick::kernel

@@ -1,0 +1,118 @@
+// How many bytes of bulk a machine may have on their way out, over all its channels.
+//
+// Now and then a burst is followed by a *tracer*, which its receiver answers with a *receipt*. The way out is
+// one queue, so any receipt shows that all earlier bytes have left it, whomever they were for. So a slow or
+// dead receiver holds nobody up, and a link that stalls stops the sender. Once each round trip,
+//
+//   window = the best recent (load / round trip) x (9/8 of the empty link's round trip + a queue allowance)
+//
+// A round trip is the lower quartile of a round's, since the machine's own queue delays every tracer. The
+// empty link's is measured in *drains*, which send half of what it can carry. Those also show the path's own
+// loss, and more loss than that means a queue that is too short to show as delay.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "kernel/wire/packet.h"
+#include "wick/time.h"
+
+namespace wick::kernel {
+
+class LinkWindow {
+ public:
+  // The bytes that may be sent now, which can be fewer than none.
+  int64_t room(Instant now) const;
+  Duration round_trip() const { return round_trip_; }
+  int64_t size() const { return window_; }
+  int64_t limit() const { return limit_; }
+  // Whether the load is less than half a window too much.
+  bool has_headroom() const { return load() < window_ * 3 / 2; }
+  // When there will be room, even if no receipt comes.
+  Instant next_room() const;
+  // How long the link takes over so many bytes while it is full.
+  Duration time_for(int64_t bytes) const;
+
+  // Somebody has had to wait.
+  void on_held() { held_in_round_ = true; }
+  // Each gives the serial of a tracer, if one should go before the next burst, or after this one.
+  std::optional<uint32_t> before_burst(ChannelId channel, Instant now);
+  std::optional<uint32_t> on_sent(ChannelId channel, size_t bytes, Instant now);
+  // `waited` is how long the tracer lay in its receiver's socket, and the receipt in ours.
+  void on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now);
+
+ private:
+  static constexpr int64_t kFirstWindow = 512 << 10;
+  static constexpr int64_t kFirstDrain = 64 << 10;
+  static constexpr int64_t kLargestWindow = 32 << 20;
+  static constexpr uint32_t kRemembered = 256;
+
+  struct Tracer {
+    ChannelId channel = 0;
+    int64_t position = 0;  // The bytes that had been sent before it.
+    int64_t load = 0;
+    Instant sent_at;
+    bool is_of_drain = false;
+    bool has_returned = false;
+  };
+  struct Sample {
+    Duration round_trip;
+    int64_t load = 0;
+  };
+  enum class Drain : uint8_t { over, sending, awaited };
+
+  int64_t load() const { return sent_ - confirmed_; }
+  Tracer& tracer(uint32_t serial) { return tracers_[serial % kRemembered]; }
+  // After so long without a receipt, one more burst may go, as a *try*.
+  Instant next_try() const;
+  uint32_t trace(ChannelId channel, bool is_of_drain, Instant now);
+  static Sample lower_quartile(std::vector<Sample>& samples);
+  void end_round();
+  void begin_drain();
+  void end_drain();
+  void judge_loss(uint32_t returned);
+
+  int64_t window_ = kFirstWindow;
+  int64_t limit_ = kFirstDrain;  // It is the window, except in a drain and while catching up with a rise.
+  int64_t sent_ = 0;
+  int64_t confirmed_ = 0;
+  int64_t traced_ = 0;
+  std::vector<Tracer> tracers_;  // The latest, by serial. Most kernels never need them.
+  uint32_t next_serial_ = 0;
+  Instant last_progress_;
+  unsigned tries_ = 0;  // Since the last receipt.
+
+  int64_t round_ends_at_ = 0;
+  std::vector<Sample> samples_;
+  uint32_t newest_returned_ = 0;
+  uint32_t round_began_with_ = 0;  // That serial, then.
+  double returned_share_ = 1;      // Of the latest rounds' tracers.
+  bool held_in_round_ = false;
+  bool held_in_last_round_ = false;
+  Duration round_trip_ = 2ms;
+  // What the latest rounds called for. The largest counts: after a stall, a smaller window would only leave
+  // the link idle.
+  std::array<int64_t, 12> aims_{};
+  size_t rounds_ = 0;
+  unsigned slow_rounds_ = 0;  // In a row.
+
+  Drain drain_ = Drain::sending;
+  unsigned drain_tracers_ = 0;
+  int64_t drained_at_ = 0;
+  std::vector<Sample> drain_samples_;
+  int rounds_until_drain_ = 0;
+  bool is_second_opinion_ = false;
+  std::optional<std::array<Duration, 3>> empty_round_trips_;  // Those of the latest drains.
+  Duration empty_round_trip_{};
+
+  uint32_t judged_ = 0;  // The first tracer whose fate has not been counted.
+  double own_loss_ = 0;
+  double drains_ = 0;
+  // After an overflow the window stays under the ceiling, which rises by ever larger steps.
+  int64_t ceiling_ = kLargestWindow;
+  double ceiling_step_ = 0;
+  Instant paced_until_;  // Meanwhile, bursts are also spread over the round.
+};
+
+}  // namespace wick::kernel

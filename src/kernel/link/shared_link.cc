@@ -1,0 +1,144 @@
+#include "kernel/link/shared_link.h"
+
+#include <algorithm>
+
+namespace wick::kernel {
+namespace {
+
+// Fewer channels than this share a link as well by their own windows, which costs no tracers.
+constexpr size_t kCrowd = 16;
+constexpr int64_t kMostExpected = 2 * kLargestOpening;
+// Senders that were set free while this many still wait would fill the way in again.
+constexpr size_t kLeastWaitingToComeIn = 3;
+constexpr Duration kPeriod = 200ms;
+constexpr int64_t kTurnsInWindow = 16;
+// If the room is another loop's, this one looks again after so long.
+constexpr Duration kPauseForOthers = 500us;
+
+}  // namespace
+
+SharedLink::SharedLink(Way way) : least_waiting_(way == Way::out ? kCrowd : kLeastWaitingToComeIn) {}
+
+size_t SharedLink::join(std::function<void()> call) {
+  const std::scoped_lock lock(mutex_);
+  seats_.push_back({std::move(call)});
+  return seats_.size() - 1;
+}
+
+void SharedLink::leave(size_t seat) {
+  const std::scoped_lock lock(mutex_);
+  seats_[seat] = {};
+}
+
+SharedLink::Turn SharedLink::ask_for_turn(size_t seat, Tag first, Tag second, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  Seat& own = seats_[seat];
+  own.first = first;
+  const bool was_called = std::exchange(own.is_called, false);
+  if (first == kNobody || (in_crowd_ && !was_called)) {
+    const bool is_due = reaches(own, now);
+    if (first == kNobody) return {};
+    if (!is_due) {
+      window_.on_held();
+      turn_size_ = std::clamp<size_t>(window_.limit() / kTurnsInWindow, 1, kMaxBurstBytes);
+      const Instant next = window_.next_room();
+      return {.ask_again_at = next > now ? next : now + kPauseForOthers};
+    }
+  }
+  tag_in_service_ = std::max(tag_in_service(), std::ranges::min_element(seats_, {}, &Seat::first)->first);
+  own.first = second;
+  return {.is_given = true};
+}
+
+// A loop that has been called is passed over until it comes, so one that has lost its core holds nobody up.
+bool SharedLink::reaches(const Seat& own, Instant now) {
+  const int64_t kept = std::min(usual_burst_, window_.limit() / std::ssize(seats_));
+  for (int64_t room = window_.room(now) - kept * std::ranges::count(seats_, true, &Seat::is_called); room > 0;
+       room -= kept) {
+    const auto next = std::ranges::min_element(seats_, {}, [&](const Seat& seat) {
+      return std::pair(seat.is_called ? kNobody : seat.first, &seat != &own);
+    });
+    if (&*next == &own) return true;
+    next->is_called = true;
+    next->call();
+  }
+  return false;
+}
+
+bool SharedLink::has_headroom() {
+  const std::scoped_lock lock(mutex_);
+  return !in_crowd_ || window_.has_headroom();
+}
+
+Duration SharedLink::wait() {
+  const int64_t waiting = waiting_.load(std::memory_order_relaxed);
+  if (waiting == 0) return {};
+  const std::scoped_lock lock(mutex_);
+  return in_crowd_ ? window_.time_for(waiting * usual_burst_) : 0ns;
+}
+
+Duration SharedLink::round_trip() {
+  const std::scoped_lock lock(mutex_);
+  return window_.round_trip();
+}
+
+void SharedLink::count_channel(uint32_t* period, Instant now) {
+  if (now >= period_ends_) {
+    const bool was_busy = channels_ >= kCrowd && now < period_ends_ + kPeriod;
+    const auto waiting = static_cast<size_t>(waiting_.load(std::memory_order_relaxed));
+    in_crowd_ = was_busy || (in_crowd_ && waiting >= least_waiting_);
+    if (waiting == 0) turn_size_ = kMaxBurstBytes;
+    channels_ = 0;
+    expected_ = 0;
+    ++period_;
+    period_ends_ = now + kPeriod;
+  }
+  if (period != nullptr && std::exchange(*period, period_) != period_ && ++channels_ >= kCrowd)
+    in_crowd_ = true;
+}
+
+bool SharedLink::is_crowded(uint32_t* period, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  count_channel(period, now);
+  return in_crowd_;
+}
+
+void SharedLink::expect(int64_t bytes, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  count_channel(nullptr, now);
+  expected_ += bytes;
+  if (expected_ > kMostExpected) in_crowd_ = true;
+}
+
+void SharedLink::on_arrived(int64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  expected_ = std::max<int64_t>(expected_ - bytes, 0);
+}
+
+// If they all begin at once, the link takes about as many round trips over it as the least crowd has
+// channels.
+size_t SharedLink::opening() {
+  const auto openers = static_cast<size_t>(openers_.load(std::memory_order_relaxed));
+  if (openers < kCrowd) return kLargestOpening;
+  const std::scoped_lock lock(mutex_);
+  return std::min(kCrowd * window_.size() / openers, kLargestOpening);
+}
+
+std::optional<uint32_t> SharedLink::before_burst(ChannelId channel, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  return in_crowd_ ? window_.before_burst(channel, now) : std::nullopt;
+}
+
+std::optional<uint32_t> SharedLink::on_sent(ChannelId channel, uint32_t* period, size_t bytes, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  count_channel(period, now);
+  usual_burst_ += (static_cast<int64_t>(bytes) - usual_burst_) / 16;
+  return in_crowd_ ? window_.on_sent(channel, bytes, now) : std::nullopt;
+}
+
+void SharedLink::on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  window_.on_receipt(channel, serial, waited, now);
+}
+
+}  // namespace wick::kernel

@@ -1,0 +1,76 @@
+// What a leader knows of the limits on trees, which may have their tops in any group.
+//
+// Each group tells all the others which of its trees are over their quotas. While none is, a change costs
+// nothing. Otherwise the leader climbs from the changed directory, and remembers the other groups' parts of
+// the way. Whatever it cannot find out soon lets the change through.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "servers/directory/totals/totals.pb.h"
+#include "wick/service.h"
+#include "wick/threads.h"
+
+namespace wick::directory {
+
+class NameGroup;
+
+class Limits {
+ public:
+  explicit Limits(NameGroup& names, Loop& loop) : names_(names), telling_(loop, 1), refreshers_(loop) {}
+
+  bool is_any_tree_full() const;
+  // For a change that adds to the directory. A move passes if it comes from within the full tree.
+  Result<void> require_room(const Call& call, uint64_t directory, uint64_t from = 0);
+  // That of the nearest tree which has its own. It asks the groups on the way, or fails.
+  Result<std::optional<Duration>> retention_of(uint64_t directory);
+  // For a move by a caller without `d`, who could otherwise end history early by way of a scratch folder.
+  Result<void> require_retention(uint64_t from, uint64_t to);
+  void forget_unused();
+  // Of any tree, as far as this leader has heard.
+  Duration shortest_retention() const;
+
+  // The leader's duty.
+  void keep_telling();
+  // Gives how many of this group's trees are full.
+  Result<int> tell();
+  void take(const proto::LimitsNews& news);
+  Result<proto::Climb> climb_here(uint64_t directory);
+
+ private:
+  struct News {
+    std::unordered_map<uint64_t, std::string> full;
+    Duration shortest_retention{};
+    Instant heard;
+  };
+  struct Remembered {
+    proto::Climb climb;
+    Instant asked;
+    bool is_being_refreshed = false;
+  };
+  // How old a remembered part of the way may be, and how long to wait for a new one.
+  struct Freshness {
+    Duration age;
+    Duration patience;
+  };
+  using Visitor = std::function<bool(const proto::Climb&)>;
+
+  // From the directory up, until `visit` returns false.
+  Result<void> climb(uint64_t directory, Freshness wanted, const Visitor& visit);
+  Result<proto::Climb> climb_elsewhere(uint64_t directory, Freshness wanted);
+  Result<std::optional<Duration>> retention_of(uint64_t directory, Freshness wanted);
+  // By their tops, with their refusals.
+  Result<std::map<uint64_t, std::string>> full_trees_over(uint64_t directory, Freshness wanted);
+  Result<proto::LimitsNews> own_news();
+
+  NameGroup& names_;
+  std::map<uint32_t, News> news_;  // By group.
+  std::unordered_map<uint64_t, Remembered> remembered_;
+  std::map<uint32_t, Instant> silent_until_;
+  bool has_told_something_ = false;
+  Semaphore telling_;
+  Threads refreshers_;
+};
+
+}  // namespace wick::directory
