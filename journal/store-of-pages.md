@@ -5,7 +5,7 @@
 Each job has a FUSE connection of its own, so a tile that its processor had cached still put the job to sleep, crossed FUSE, and was copied into new pages of that job's. A warm job made 480 requests for 480 tiles.
 
 Two caches that jobs shared have been deleted. [Passthrough](profiles-and-shared-pages.md#why-shared-pages-were-deleted) rewrote pages that a job had mapped, and [sealed trees](sealed-trees.md#why-it-was-deleted) were a second file system.
-Here a job still opens every file through its one mount, the library only copies, and a page of a store has one content for ever. The invariants are in `src/preload/offer_layout.h` and `src/mount/pages/page_stores.h`.
+Here a job still opens every file through its one mount, the library only copies, and a page of a store has one content for ever. The invariants are in `offer_layout.h` and `page_stores.h`, in the patch. This too [has been deleted](#why-it-was-deleted).
 
 ## Options
 
@@ -59,3 +59,27 @@ Mappings and stdio gained nothing, though stdio [now does](cost-of-a-tile.md#std
 The model's planted eviction bug went unnoticed at first: a cache of five chunks seldom evicted the very chunk that was being read. The model now also shrinks the cache between a reader's calls.
 
 So did the first comparison with Linux's own reads, when the withdrawal of offers was taken out. Its one long story soon read its file twice over, which left it to Linux. Short stories on new files catch that bug, and 600 of them found no other.
+
+## Why it was deleted
+
+An outside test of 0.5.0 showed [three ways](bugs/the-librarys-reads.md) in which a program could tell these reads from Linux's, and one of them gave another file's bytes.
+
+| Option | |
+| --- | --- |
+| A descriptor far above the program's, checked after the copy | The check races too, and `close_range` and seccomp still meet it |
+| Map the store | A bad buffer crashes, and each read must still ask Linux which inode its descriptor is for |
+| Stand down at `prctl` or `seccomp` | It mends one of the three, and not for a program that makes the call itself |
+| **Delete `read`, `pread` and `fread`, the offers and the stores** | A read is Linux's own again. Cached bytes are all on the node's heap |
+
+[The patch](store-of-pages.patch) brings it all back. Mates, fills, pushes and sweeps did not rest on it, and stay.
+
+Two jobs in a row read a file of 100 MiB on one processor, before and after the deletion. These are their requests of FUSE, from one run. The machine was too busy for times.
+
+| | Cold: before; after | Warm: before; after |
+| --- | --- | --- |
+| 2,000 scattered `pread`s of 20 KB | 1,938; 2,005 | 68; 2,005 |
+| The same by `fseek` and `fread` | 1,946; 3,836 | 76; 3,836 |
+| All of it in `read`s of 128 KiB | 121; 805 | 105; 805 |
+| In `read`s of 8 KiB | 809; 808 | 809; 808 |
+
+So a cached tile costs one trip again. By [the results above](#results), that takes a warm frame's overhead from about 229 ms back to 524.

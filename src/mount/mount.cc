@@ -33,8 +33,7 @@ class FuseMount final : public Mount {
       tree.behind.habits().begin(command, caches_->profiles,
                                  std::bind_front(&mount::DeclaredOutputs::may_cover, &tree.outputs));
     tree.inputs.start(std::move(command));
-    std::string index = tree.index.file_for_job();
-    return index.empty() || !tree.offers.open(index) ? "" : index;
+    return tree.index.file_for_job();
   }
 
   void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) override {

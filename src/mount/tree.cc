@@ -49,13 +49,11 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       core(client, {pages, processes, connection, sink, last_resorts(loop)}, inodes, committer),
       linux_names(processes, outputs, Descriptor(options.returners_descriptor)),
       index(client, index_for(user, options), options.for_job),
-      offers(options.caches == nullptr ? nullptr : &options.caches->pages),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor), kernel_cache.fills()) {
   publisher.on_saved = [this, tell_drafts = publisher.on_saved](Inode& inode) {
     first_looks.note_save(inode);
     tell_drafts(inode);
   };
-  kernel_cache.fills().before_change = std::bind_front(&Offers::withdraw, &offers);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_found = [this](Inode& inode) { Membership::note(client, inode); };
 }

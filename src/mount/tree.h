@@ -26,7 +26,6 @@
 #include "mount/outputs/moved_inputs.h"
 #include "mount/outputs/old_reads.h"
 #include "mount/outputs/output_times.h"
-#include "mount/pages/offers.h"
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
 #include "mount/prefetch/playback.h"
@@ -70,7 +69,6 @@ struct Tree {
   LinuxNames linux_names;
   OpenChanges open_changes{loop};
   IndexFeeder index;
-  Offers offers;  // Its folder is named after the job's place in the index, so it goes first.
   Inputs inputs;
   Waits waits;
   Locks locks{*this};

@@ -15,9 +15,9 @@
 #include <cstdio>
 
 #include "preload/answers.h"
+#include "preload/mapping_advice.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
-#include "preload/offered_streams.h"
 #include "protocol/saving.h"
 
 namespace wick::preload {
@@ -53,16 +53,6 @@ int stat_path(int directory, const char* path, void* out, int flags, auto& next,
 bool has_ended(DIR* listing) {
   static constinit Next<long(DIR*)> tell{"telldir"};
   return !kOnDesk && (*tell)(listing) == kEndOfListing;
-}
-
-int opened(int descriptor, int flags) {
-  return kOnDesk ? descriptor : offered_reads.note_open(descriptor, (flags & O_ACCMODE) == O_RDONLY);
-}
-
-// C++'s file streams open with stdio, and then read the descriptor.
-FILE* opened(FILE* stream, const char* mode) {
-  if (!kOnDesk && stream != nullptr) offered_reads.note_open(stream->_fileno, mode[0] == 'r');
-  return stream;
 }
 
 // The buffer is one chunk, so it does not delay the sending of the first chunk.
@@ -152,12 +142,6 @@ int save_everything(int descriptor) {
   const auto given = answer;                                 \
   return given ? *given : (*next)(__VA_ARGS__)
 
-// The same for an open.
-#define WICK_OPEN(directory, function, ...)                  \
-  static constinit Next<decltype(function)> next{#function}; \
-  const auto given = answer_open(directory, path, flags);    \
-  return given ? *given : opened((*next)(__VA_ARGS__), flags)
-
 // Declares `mode`, which follows the flags of an open only if they make a file.
 #define WICK_MODE(flags)                                            \
   va_list rest;                                                     \
@@ -178,22 +162,22 @@ using namespace wick::preload;
 #define WICK_INTERPOSE(suffix)                                                                          \
   int open##suffix(const char* path, int flags, ...) {                                                  \
     WICK_MODE(flags);                                                                                   \
-    WICK_OPEN(AT_FDCWD, open##suffix, path, flags, mode);                                               \
+    WICK_ANSWER(answer_open(AT_FDCWD, path, flags), open##suffix, path, flags, mode);                   \
   }                                                                                                     \
   int openat##suffix(int directory, const char* path, int flags, ...) {                                 \
     WICK_MODE(flags);                                                                                   \
-    WICK_OPEN(directory, openat##suffix, directory, path, flags, mode);                                 \
+    WICK_ANSWER(answer_open(directory, path, flags), openat##suffix, directory, path, flags, mode);     \
   }                                                                                                     \
   int __open##suffix##_2(const char* path, int flags) {                                                 \
-    WICK_OPEN(AT_FDCWD, __open##suffix##_2, path, flags);                                               \
+    WICK_ANSWER(answer_open(AT_FDCWD, path, flags), __open##suffix##_2, path, flags);                   \
   }                                                                                                     \
   int __openat##suffix##_2(int directory, const char* path, int flags) {                                \
-    WICK_OPEN(directory, __openat##suffix##_2, directory, path, flags);                                 \
+    WICK_ANSWER(answer_open(directory, path, flags), __openat##suffix##_2, directory, path, flags);     \
   }                                                                                                     \
   FILE* fopen##suffix(const char* path, const char* mode) {                                             \
     WICK_NEXT(fopen##suffix);                                                                           \
     if (mode[0] == 'r' && answer_open(AT_FDCWD, path, O_RDONLY)) return nullptr;                        \
-    return with_large_buffer(opened((*next)(path, mode), mode), mode);                                  \
+    return with_large_buffer((*next)(path, mode), mode);                                                \
   }                                                                                                     \
   dirent##suffix* readdir##suffix(DIR* listing) {                                                       \
     WICK_NEXT(readdir##suffix);                                                                         \
@@ -290,46 +274,29 @@ int isatty(int descriptor) noexcept {
 }
 
 #ifndef WICK_ON_DESK
-ssize_t read(int descriptor, void* out, size_t size) {
-  WICK_ANSWER(offered_reads.read(descriptor, out, size), read, descriptor, out, size);
-}
-ssize_t pread(int descriptor, void* out, size_t size, off_t offset) {
-  WICK_ANSWER(offered_reads.pread(descriptor, out, size, offset), pread, descriptor, out, size, offset);
-}
-ssize_t pread64(int descriptor, void* out, size_t size, off64_t offset) {
-  WICK_ANSWER(offered_reads.pread(descriptor, out, size, offset), pread64, descriptor, out, size, offset);
-}
+// Reads are not answered here, since that would take descriptors and system calls of the library's own. See
+// journal/store-of-pages.md.
 void* mmap(void* at, size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
   WICK_NEXT(mmap);
-  return offered_reads.note_mapping((*next)(at, size, protection, flags, descriptor, offset), size,
-                                    protection, flags, descriptor);
+  return advise_on_mapping((*next)(at, size, protection, flags, descriptor, offset), size, protection, flags,
+                           descriptor);
 }
 void* mmap64(void* at, size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
   WICK_NEXT(mmap64);
-  return offered_reads.note_mapping((*next)(at, size, protection, flags, descriptor, offset), size,
-                                    protection, flags, descriptor);
-}
-size_t fread(void* out, size_t size, size_t count, FILE* stream) {
-  WICK_ANSWER(offered_streams.read(out, size, count, stream), fread, out, size, count, stream);
-}
-size_t __fread_chk(void* out, size_t room, size_t size, size_t count, FILE* stream) {
-  WICK_ANSWER(size * count <= room ? offered_streams.read(out, size, count, stream) : std::nullopt,
-              __fread_chk, out, room, size, count, stream);
+  return advise_on_mapping((*next)(at, size, protection, flags, descriptor, offset), size, protection, flags,
+                           descriptor);
 }
 
 int fseek(FILE* stream, long offset, int whence) {
   WICK_NEXT(fseek);
-  if (const auto answer = offered_streams.seek(stream, offset, whence)) return *answer;
   return after_seek(stream, (*next)(stream, offset, whence));
 }
 int fseeko(FILE* stream, off_t offset, int whence) {
   WICK_NEXT(fseeko);
-  if (const auto answer = offered_streams.seek(stream, offset, whence)) return *answer;
   return after_seek(stream, (*next)(stream, offset, whence));
 }
 int fseeko64(FILE* stream, off64_t offset, int whence) {
   WICK_NEXT(fseeko64);
-  if (const auto answer = offered_streams.seek(stream, offset, whence)) return *answer;
   return after_seek(stream, (*next)(stream, offset, whence));
 }
 

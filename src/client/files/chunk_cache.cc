@@ -43,25 +43,23 @@ struct ChunkCache::SharedBuffer {
 
 size_t ChunkCache::Entry::memory() const {
   size_t sum = leaf_hashes.empty() ? 0 : memory_for(leaf_hashes);
-  if (annex != nullptr) sum += std::popcount(annexed) * kLeafSize + kOverhead;
   if (slice_of) return sum + kOverhead;
   for (const Piece& piece : pieces) sum += piece.memory;
   return sum;
 }
 
-Bytes ChunkCache::Entry::part(const ChunkKey& key, size_t offset, size_t size) const {
+Bytes ChunkCache::Entry::part(size_t offset, size_t size) const {
   for (const Piece& piece : pieces) {
     if (is_whole || (piece.offset <= offset && offset + size <= piece.offset + piece.bytes.size()))
       return piece.bytes.slice(offset - piece.offset, size);
   }
-  const std::shared_ptr<char[]> joined = std::make_unique_for_overwrite<char[]>(size);
-  if (annex != nullptr) annex->copy(key.position.index * kChunkSize + offset, {joined.get(), size});
+  std::string joined(size, '\0');
   for (const Piece& piece : pieces) {
     const size_t from = std::max(offset, piece.offset);
     if (from < offset + size)
       piece.bytes.slice(from - piece.offset).view().copy(&joined[from - offset], offset + size - from);
   }
-  return Bytes(joined, {joined.get(), size});
+  return Bytes(std::move(joined));
 }
 
 struct ChunkCache::Flight {
@@ -125,55 +123,16 @@ std::optional<Bytes> ChunkCache::find_part(const ChunkKey& key, size_t offset, s
     entry.slice_of = nullptr;
     used_ += entry.memory();
   }
-  if (use == Use::own) note_read(entry, offset, size);
-  Bytes bytes = entry.part(key, offset, size);
+  if (use == Use::own) {
+    // Two reads in a row may share a leaf, so only the one that has its start counts.
+    const Leaves begun = offset % kLeafSize == 0 ? leaves : leaves & (leaves - 1);
+    entry.is_reused |= (entry.read & begun) != 0;
+    entry.read |= begun;
+    entry.used_at = arrived_;
+  }
+  Bytes bytes = entry.part(offset, size);
   set_capacity(capacity_);
   return bytes;
-}
-
-void ChunkCache::note_read(Entry& entry, size_t offset, size_t size) const {
-  // Two reads in a row may share a leaf, so only the one that has its start counts.
-  const Leaves leaves = leaves_of(offset, size);
-  const Leaves begun = offset % kLeafSize == 0 ? leaves : leaves & (leaves - 1);
-  entry.is_reused |= (entry.read & begun) != 0;
-  entry.read |= begun;
-  entry.used_at = arrived_;
-}
-
-void ChunkCache::note_read(const ChunkKey& key, size_t offset, size_t size) {
-  if (const auto found = kept_.find(key); found != kept_.end()) note_read(found->second, offset, size);
-}
-
-bool ChunkCache::add_to_annex(const ChunkKey& key, Entry& entry, size_t offset, const Bytes& bytes) {
-  if (key.position.level > 0 || annexes_.empty()) return false;
-  const auto found = annexes_.find({key.object, key.file_size, key.root, {}});
-  if (found == annexes_.end() || !found->second->add(key.position.index * kChunkSize + offset, bytes.view()))
-    return false;
-  entry.annex = found->second;
-  entry.annexed |= leaves_of(offset, bytes.size());
-  return true;
-}
-
-void ChunkCache::move_to_annex(const ChunkKey& key) {
-  const auto found = kept_.find(key);
-  if (found == kept_.end() || found->second.slice_of) return;
-  Entry& entry = found->second;
-  used_ -= entry.memory();
-  std::erase_if(entry.pieces,
-                [&](const Piece& piece) { return add_to_annex(key, entry, piece.offset, piece.bytes); });
-  used_ += entry.memory();
-}
-
-void ChunkCache::detach(const ChunkKey& file) {
-  for (const uint64_t chunk : annexes_.extract(file).mapped()->chunks()) {
-    const auto found = kept_.find({file.object, file.file_size, file.root, {0, chunk}});
-    WICK_CHECK(found != kept_.end());
-    used_ -= found->second.memory();
-    found->second.annex = nullptr;
-    used_ += found->second.memory();
-    if (on_evicted) on_evicted(found->first);
-    erase(found);
-  }
 }
 
 std::optional<Bytes> ChunkCache::await(const ChunkKey& key, Instant deadline) {
@@ -235,12 +194,8 @@ void ChunkCache::put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuf
   used_ -= entry.memory();
   // A sparse file's tree has many equal nodes, which share one buffer unless they are copied.
   const bool shares = slice_of || key.position.level > 0;
-  entry.pieces.clear();
-  if (shares) {
-    entry.pieces.push_back({0, bytes, memory_for(bytes)});
-  } else if (!add_to_annex(key, entry, 0, bytes)) {
-    entry.pieces.push_back(piece_of(0, std::move(bytes)));
-  }
+  const Piece whole = shares ? Piece{0, bytes, memory_for(bytes)} : piece_of(0, std::move(bytes));
+  entry.pieces.assign(1, whole);
   entry.slice_of = std::move(slice_of);
   entry.held = kAllLeaves;
   entry.is_whole = true;
@@ -255,7 +210,7 @@ void ChunkCache::put_part(const ChunkKey& key, size_t offset, Bytes bytes) {
   used_ -= entry.memory();
   std::erase_if(entry.pieces,
                 [&](const Piece& old) { return (leaves_of(old.offset, old.bytes.size()) & ~leaves) == 0; });
-  if (!add_to_annex(key, entry, offset, bytes)) entry.pieces.push_back(piece_of(offset, std::move(bytes)));
+  entry.pieces.push_back(piece_of(offset, std::move(bytes)));
   entry.held |= leaves;
   used_ += entry.memory();
   set_capacity(capacity_);
@@ -315,7 +270,6 @@ void ChunkCache::set_capacity(size_t capacity) {
 }
 
 void ChunkCache::erase(Table::iterator entry) {
-  if (entry->second.annex != nullptr) entry->second.annex->remove(entry->first.position.index);
   used_ -= entry->second.memory();
   slots_.back()->second.slot = entry->second.slot;
   slots_[entry->second.slot] = slots_.back();
@@ -327,7 +281,7 @@ void ChunkCache::erase(Table::iterator entry) {
 std::optional<Bytes> ChunkCache::take(const ChunkKey& key) {
   const auto found = kept_.find(key);
   if (found == kept_.end() || !found->second.is_whole) return std::nullopt;
-  Bytes bytes = found->second.part(key, 0, size_of(key));
+  Bytes bytes = found->second.pieces[0].bytes;
   erase(found);
   return bytes;
 }

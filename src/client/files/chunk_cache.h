@@ -9,7 +9,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
@@ -43,19 +42,6 @@ class ChunkCache {
   struct SharedBuffer;
   // Only this node's own reads make a chunk worth more.
   enum class Use : uint8_t { own, peers };
-
-  // Memory outside the heap for one file's data, which counts as the cache's own. None of its calls blocks.
-  class Annex {
-   public:
-    virtual ~Annex() = default;
-
-    // The bytes are whole leaves of one chunk. If it declines them, they stay on the heap.
-    virtual bool add(uint64_t offset, std::string_view bytes) = 0;
-    // What it lacks may come as anything.
-    virtual void copy(uint64_t offset, std::span<char> out) const = 0;
-    virtual void remove(uint64_t chunk) = 0;
-    virtual std::vector<uint64_t> chunks() const = 0;
-  };
 
   ChunkCache(Loop& loop, size_t capacity);
 
@@ -101,14 +87,6 @@ class ChunkCache {
   // For a chunk that was put whole.
   std::optional<Bytes> take(const ChunkKey& key);
 
-  // `file` is the key of its first chunk. What arrives from now on goes to the annex.
-  void attach(const ChunkKey& file, Annex& annex) { annexes_[file] = &annex; }
-  // Evicts the chunks that the annex lists, and leaves their bytes in it.
-  void detach(const ChunkKey& file);
-  void move_to_annex(const ChunkKey& key);
-  // For a read that has gone straight to an annex.
-  void note_read(const ChunkKey& key, size_t offset, size_t size);
-
   // It must neither block nor change the cache.
   std::function<void(const ChunkKey&)> on_evicted;
 
@@ -134,8 +112,6 @@ class ChunkCache {
     std::vector<Piece> pieces;  // They may overlap, but each brought a new leaf.
     std::shared_ptr<SharedBuffer> slice_of;
     Bytes leaf_hashes;
-    Annex* annex = nullptr;  // Null unless some leaves are there.
-    Leaves annexed = 0;
     Leaves held = 0;
     Leaves read = 0;
     uint64_t arrived_at = 0;  // These two are readings of `arrived_`.
@@ -146,14 +122,12 @@ class ChunkCache {
     bool is_peers_copy = false;
 
     size_t memory() const;
-    Bytes part(const ChunkKey& key, size_t offset, size_t size) const;
+    Bytes part(size_t offset, size_t size) const;
   };
   using Table = std::unordered_map<ChunkKey, Entry, ChunkKey::Hasher>;
 
   Flight* flight_with(const ChunkKey& key, Leaves leaves) const;
   Piece piece_of(size_t offset, Bytes bytes) const;
-  bool add_to_annex(const ChunkKey& key, Entry& entry, size_t offset, const Bytes& bytes);
-  void note_read(Entry& entry, size_t offset, size_t size) const;
   Entry& entry_for_arrival(const ChunkKey& key, size_t bytes);
   Worth worth_of(const ChunkKey& key, const Entry& entry) const;
   bool goes_before(const Table::value_type& one, const Table::value_type& other) const;
@@ -169,7 +143,6 @@ class ChunkCache {
   std::vector<size_t> departed_;           // The hashes of some chunks that have been evicted lately.
   std::unordered_multimap<ChunkKey, Flight*, ChunkKey::Hasher> flights_;
   std::unordered_set<ChunkKey, ChunkKey::Hasher> planned_;
-  std::unordered_map<ChunkKey, Annex*, ChunkKey::Hasher> annexes_;
 };
 
 }  // namespace wick::files

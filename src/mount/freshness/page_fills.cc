@@ -139,7 +139,6 @@ void PageFills::start() {
 }
 
 bool PageFills::outwait(uint64_t inode, Instant deadline) {
-  if (before_change) before_change(inode);
   uint64_t last = 0;
   for (const UnderWay& fill : under_way_) last = fill.inode == inode ? fill.number : last;
   return await_fill(last, deadline);

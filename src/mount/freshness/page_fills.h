@@ -51,9 +51,6 @@ class PageFills {
   // For when the connection has ended, which the clone would otherwise keep open.
   void stop();
 
-  // For whoever else has given a job an inode's bytes. `outwait` calls it first.
-  std::function<void(uint64_t inode)> before_change;
-
  private:
   struct Filler;
 

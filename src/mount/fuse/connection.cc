@@ -9,7 +9,6 @@
 #include <optional>
 
 #include "platform/linux/descriptor.h"
-#include "preload/offer_layout.h"
 
 namespace wick::mount {
 namespace {
@@ -55,11 +54,6 @@ ssize_t read_message(int descriptor, void* buffer, size_t size, void* /*owner*/)
 
 }  // namespace
 
-bool tells_of_reads(const fuse_in_header& request) {
-  return request.opcode == FUSE_IOCTL &&
-         reinterpret_cast<const fuse_ioctl_in*>(&request + 1)->cmd == preload::kTellOfReads;
-}
-
 Result<std::unique_ptr<Connection>> Connection::take_over(LinuxLoop& loop, int descriptor,
                                                           const fuse_lowlevel_ops& operations, void* owner) {
   auto connection = std::make_unique<Connection>(loop);
@@ -97,7 +91,7 @@ bool Connection::receive() {
   }
   const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
   // A frame reads a tile every millisecond or so, and would keep a core polling for as long as it ran.
-  if (header->opcode != FUSE_READ && !tells_of_reads(*header)) busy_poll_.on_request();
+  if (header->opcode != FUSE_READ) busy_poll_.on_request();
   if (header->opcode == FUSE_INIT) {
     const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
     answering_init = (offer.flags & FUSE_INIT_EXT) != 0 ? offer.flags2 & kDirectIoAllowMmap : 0;

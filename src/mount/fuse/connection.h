@@ -15,9 +15,6 @@ namespace wick::mount {
 inline constexpr size_t kMaxWrite = 1 << 20;
 inline constexpr size_t kMessageSize = kMaxWrite + 4096;
 
-// Whether it is the preloaded library's news of reads. The request's body must follow its header.
-bool tells_of_reads(const fuse_in_header& request);
-
 class Connection final : public RequestQueue {
  public:
   using Message = std::shared_ptr<char[]>;

@@ -13,7 +13,6 @@
 #include "mount/freshness/reads_under_way.h"
 #include "mount/fuse/dots.h"
 #include "mount/fuse/hard_links.h"
-#include "mount/fuse/library_reads.h"
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/name_changes.h"
@@ -56,7 +55,6 @@ Access access_of(const fuse_file_info* file) { return access_in(file->fh); }
 // Nothing for a request that no process waits for, or that waits for another process.
 std::optional<Waits::Kind> wait_of(const Connection& connection) {
   const auto* header = reinterpret_cast<const fuse_in_header*>(connection.message().get());
-  if (tells_of_reads(*header)) return proto::Waits::BYTES;
   switch (header->opcode) {
     case FUSE_LOOKUP:
     case FUSE_GETATTR:
@@ -440,8 +438,6 @@ LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
 }
 
 void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
-  // A holder that has lost its lock must hear so when it reads.
-  leave_to_linux(dispatcher(raw).tree, *inode_at(raw, id));
   const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     WICK_TRY(tree.linux_names.settle());
     return tree.locks.set(request, inode, call);
@@ -576,11 +572,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     if (InstanceNews news; call == kTellOfInstance && size == sizeof news) {
       std::memcpy(&news, input, sizeof news);
       return start_even_if_fenced(raw, hear_of_instance, inode_at(raw, id), news);
-    }
-    if (preload::ReadNews news;
-        call == preload::kTellOfReads && size == sizeof news && !inode_at(raw, id)->directory) {
-      std::memcpy(&news, input, sizeof news);
-      return start(raw, hear_of_reads, inode_at(raw, id), news);
     }
     if (call == preload::kTellOfMapping) return start(raw, hear_of_mapping, inode_at(raw, id));
     if (call == kSaveEverything) return start(raw, save_everything);

@@ -35,9 +35,7 @@ class ChunkSet {
   std::map<uint64_t, Visit> visits;    // By chunk.
   std::vector<uint64_t> given;         // The chunks that Linux was given ahead, whose reads cannot be seen.
   std::unordered_set<uint64_t> swept;  // Those whose cached leaves have been pushed, which hides reads too.
-  uint64_t bytes_by_library = 0;
-  bool is_left_to_linux = false;  // The preloaded library is offered it no more.
-  bool is_read_around = false;    // By the mount, since Linux has been told not to.
+  bool is_read_around = false;         // By the mount, since Linux has been told not to.
   bool is_program = false;
 };
 

@@ -109,11 +109,6 @@ LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent
   return guesses_.widen_alone(thread, object, read, limit_for_widening(cache, *saved, read));
 }
 
-void Inputs::read_exactly(const Inode& file, files::Extent read) {
-  fetches_alone(file, read);
-  this->read(file, read);
-}
-
 void Inputs::read(const Inode& file, files::Extent read) {
   if (!file.chunks_read) return;
   guessed_.note_read(file, read);

@@ -9,7 +9,7 @@
 
 #include "mount/files/inodes.h"
 #include "mount/names/claimed_directories.h"
-#include "mount/pages/guessed_pages.h"
+#include "mount/prefetch/guessed_pages.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/linux_guesses.h"
 #include "mount/prefetch/page_giver.h"
@@ -52,8 +52,6 @@ class Inputs {
   // For such a read that was not refused. Adds the pages that Linux would probably ask for next, one by one.
   LinuxGuesses::Wider widen(pid_t thread, const Inode& file, files::Extent read);
   void read(const Inode& file, files::Extent read);
-  // The same for a read that is a program's own, and no guess of Linux's.
-  void read_exactly(const Inode& file, files::Extent read);
   // For a read into Linux's pages that has been answered.
   void sweep_around(Inode& file, files::Extent read) { guessed_.sweep_around(file, read); }
 

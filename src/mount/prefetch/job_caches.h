@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "mount/names/servers_clock.h"
-#include "mount/pages/page_stores.h"
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/shared_indexes.h"
 
@@ -12,10 +11,9 @@ namespace wick::mount {
 
 struct JobCaches {
   JobCaches(Session& session, int index_folder, const Capability& pool_pass)
-      : indexes(session, index_folder), pages(session, index_folder), profiles(session, pool_pass) {}
+      : indexes(session, index_folder), profiles(session, pool_pass) {}
 
   SharedIndexes indexes;
-  PageStores pages;
   ProfileStore profiles;
   std::shared_ptr<ServersClock> clock = std::make_shared<ServersClock>();
 };

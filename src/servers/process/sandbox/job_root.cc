@@ -7,7 +7,7 @@
 #include <sys/stat.h>
 
 #include "preload/image.h"
-#include "preload/offer_layout.h"
+#include "preload/index_layout.h"
 #include "servers/process/sandbox/gpu_mounts.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/secrets.h"
@@ -56,8 +56,7 @@ Result<void> show(const fs::path& path, const Item& item, const Secrets& secrets
 Result<void> write_own_files(const std::string& host_name) {
   for (const char* folder : {"/proc", "/tmp", "/wick", "/segments"})
     WICK_TRY(make_unsynced_folders(kStage + folder));
-  for (const char* folder : {"/etc", preload::kOffersPath, "/dev/pts", "/dev/shm", "/var/tmp"})
-    WICK_TRY(make_folder(folder));
+  for (const char* folder : {"/etc", "/dev/pts", "/dev/shm", "/var/tmp"}) WICK_TRY(make_folder(folder));
   for (const auto& [name, target] : kLinks) {
     WICK_TRY(must(symlink(target, (kStage + name).c_str()), "make a link"));
   }

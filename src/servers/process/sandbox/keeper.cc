@@ -17,7 +17,7 @@
 #include "platform/linux/mount_table.h"
 #include "platform/linux/read_file.h"
 #include "platform/linux/turn_helper.h"
-#include "preload/offer_layout.h"
+#include "preload/index_layout.h"
 #include "servers/process/sandbox/accounts.h"
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
@@ -294,10 +294,6 @@ class Keeper {
       WICK_TRY(
           process::bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), name), preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
-      // Only this mount keeps a job from writing the stores, since it may run as their owner.
-      WICK_TRY(process::bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), index),
-                             preload::kOffersPath));
-      WICK_TRY(make_read_only(preload::kOffersPath));
     }
     WICK_TRY(list_accounts(covers_, plan));
     WICK_TRY(show_reservation(covers_, plan));

@@ -1,4 +1,4 @@
-#include "mount/pages/guessed_pages.h"
+#include "mount/prefetch/guessed_pages.h"
 
 #include "client/files/file_cache.h"
 #include "client/leases/leases.h"
