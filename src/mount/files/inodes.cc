@@ -326,4 +326,23 @@ Semaphore::Held take_turn(Loop& loop, Inode& inode) {
   return turn;
 }
 
+std::vector<Semaphore::Held> take_turns(Loop& loop, const std::map<uint64_t, InodeRef>& inodes) {
+  const auto all = inodes | std::views::values;
+  for (InodeRef awaited;;) {
+    std::vector<Semaphore::Held> turns;
+    if (awaited) turns.push_back(take_turn(loop, *awaited));
+    const auto busy = std::ranges::find_if(all, [&](const InodeRef& each) {
+      return each != awaited && each->turn && !each->turn->try_acquire();
+    });
+    if (busy != all.end()) {
+      awaited = *busy;
+      continue;
+    }
+    for (const InodeRef& each : all) {
+      if (each != awaited) turns.push_back(take_turn(loop, *each));
+    }
+    return turns;
+  }
+}
+
 }  // namespace wick::mount

@@ -17,7 +17,7 @@ struct NameTurns {
 // Blocks until the changes in progress at both names have ended. No more start while the result lives.
 //
 // Linux does not keep such calls apart if they come by different paths, or one's process has been killed. So
-// all the turns are taken in one order, and again if a file has come to either name meanwhile.
+// all the turns are taken together, and again if a file has come to either name meanwhile.
 NameTurns take_turns_at(Tree& tree, const Place& first, const Place& second);
 
 class NamedFile {
