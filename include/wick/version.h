@@ -5,7 +5,7 @@
 
 namespace wick {
 
-inline constexpr char kVersion[] = "0.5.0";
+inline constexpr char kVersion[] = "0.6.0";
 
 // One number covers the packets, the messages and the stored formats.
 using ProtocolVersion = uint8_t;

@@ -27,7 +27,7 @@ Result<proto::InventoryPage> Inventory::list(uint64_t directory, const std::stri
   auto page =
       proto::InventoryStub(client_.session.kernel()).list(pass_, request, WICK_TRY(to_group_of(directory)));
   if (!page && is_from_earlier_release(page.error()))
-    return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+    return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
   if (page && page->more() && page->items().empty()) return fail(Code::corrupt, "the reply is malformed");
   return page;
 }

@@ -3,6 +3,6 @@
 
 namespace wick {
 
-VersionRange built_versions() { return {.oldest = 5, .newest = 6}; }
+VersionRange built_versions() { return {.oldest = 6, .newest = 7}; }
 
 }  // namespace wick

@@ -107,7 +107,7 @@ uint32_t ChannelEnd::server_clock() const {
 }
 
 bool ChannelEnd::takes_turns() const {
-  return version() >= kFirstVersionWithRanges && peer_.ip != endpoint_.address().ip;
+  return version() >= kFirstVersionWithTurns && peer_.ip != endpoint_.address().ip;
 }
 
 bool ChannelEnd::may_burst(LinkTurns::Sender& sender, bool has_little) {

@@ -45,7 +45,7 @@ std::unique_ptr<Listener> SocketKernel::listen(const PortKey& key) {
 Result<RangeBytes> SocketKernel::read_range(const RangeRequest& request) {
   Route& route = route_to(request.port);
   const std::shared_ptr<ClientChannel> channel = route.working_channel(loop().now());
-  if (!channel || channel->version() < kFirstVersionWithRanges) return fail(Code::unavailable);
+  if (!channel) return fail(Code::unavailable);
   if (const LinkQueue queue = channel->link_queue();
       queue.wait > request.most_wait && loop().now() < queue.until)
     return fail(Code::busy);

@@ -20,8 +20,6 @@ enum class Gate : ProtocolVersion {
   handovers = 5,
   // A transaction holds up to `kMostNamedTogether` names of one directory.
   outputs_with_journals = 5,
-  // An entry says whether it is a task's output, and any save clears the outdated marks that have a trail.
-  outputs_as_moves = 6,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
   // A sweep tells the link sets of the entries that it erases.
@@ -36,36 +34,33 @@ enum class Gate : ProtocolVersion {
   breaks = 5,
   // A server's log and store say whose they are, and its folder whether it is a copy.
   signed_data = 5,
+  // Any save clears the outdated marks that have a trail.
+  outputs_as_moves = 6,
   // The file of a job's log gets a first generation too.
   generations_of_logs = 6,
-  // A counted limit can count processors instead of tasks.
-  limits_per_machine = 6,
-  // A change carries the fences of the services' instances that made it, and a successor raises them.
-  fenced_instances = 6,
-  // The run group lists failed jobs by the time of their end.
-  listed_failures = 6,
-  // A job stores only how its environment differs from an earlier one's.
-  shared_environments = 6,
   // Directory format 5: entries and history say who made each change, and a removed user's name is kept.
   authors = 6,
-  // The name groups take cuts, and keep what those show.
-  snapshots = 6,
+  // A job stores only how its environment differs from an earlier one's.
+  shared_environments = 7,
   // A move of a directory takes no lock, since every mover announces itself.
-  announced_moves = 6,
+  announced_moves = 7,
   // A group tells a server which of its copies it has dropped, and looks single blobs up for it.
-  dropped_copies = 6,
+  dropped_copies = 7,
   // After a recovery, a group checks all its counts of references in one search, and then trusts the rest.
-  recounts = 6,
+  recounts = 7,
   // One inspection looks for the home entries of many directories.
-  many_homes = 6,
-  // A service holds its units on a short lease, which any leader can renew.
-  renewed_units = 6,
-  // A capability can have a grant, and an entry can store one.
-  grants = 6,
+  many_homes = 7,
   // Directories can be shows, and names can be reserved.
-  shows = 6,
+  shows = 7,
   // The name groups keep totals for each directory, and limits for some.
-  totals = 6,
+  totals = 7,
+  // Directory format 6: entries and history say whether each change was a move, an amendment or a log's
+  // growth.
+  kinds_of_change = 7,
+  // The name groups list all that they have, for backups.
+  inventories = 7,
+  // The revocation or destruction of a file, and the removal of a snapshot, carry their caller's fences.
+  fenced_removals = 7,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

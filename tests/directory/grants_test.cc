@@ -331,31 +331,6 @@ TEST(Grants, OneThatARecoveryHasLostEndsAndItsNumberIsNotGivenAgain) {
   });
 }
 
-TEST(Grants, AClientOfTheLastReleaseIsShownNone) {
-  with_studio([](Studio& studio) {
-    SimCluster& cluster = studio.cluster;
-    const Capability pool_pass =
-        must(must(Admin::of(cluster.client())).add_account("p", {ObjectKind::pool_pass})).at(0);
-    const auto link_as_shown_to = [&](const Capability& pass) {
-      const auto session =
-          Session::open(must(Kernel::open(cluster.loop(), {}, {.versions = VersionRange{5, 5}})),
-                        cluster.address(), {.pass = pass});
-      const Client client{*session, {studio.guest.home, pass}};
-      const Capability listed = must(Names(client).list_page(studio.guest.home, "")).at(0).capability;
-      EXPECT_EQ(must(session->name_cache().lookup(client, studio.guest.home, "shared")).value->capability,
-                listed);
-      EXPECT_EQ(listed.grant, GrantId::none);
-      session->leave();
-      return listed;
-    };
-    EXPECT_OK(studio.founder.info(link_as_shown_to(pool_pass)));
-    EXPECT_CODE(studio.founder.info(link_as_shown_to(studio.guest.passes.at(0))), Code::bad_capability);
-    must(studio.guest.names.link(studio.guest.names.at("/shared"), studio.sub));
-    studio.revoke();
-    EXPECT_CODE(studio.founder.info(link_as_shown_to(pool_pass)), Code::bad_capability);
-  });
-}
-
 TEST(Grants, AMarkEndsExactlyItsRange) {
   RemovedAccounts removed;
   removed.add(grant_mark(GrantId{5}));

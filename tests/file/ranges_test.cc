@@ -307,27 +307,5 @@ TEST_P(FileRanges, APeerAnswersThemUntilTheFileIsRevoked) {
   });
 }
 
-TEST_P(FileRanges, AReaderOfAnEarlierReleaseGetsItsTilesByCalls) {
-  cluster_.run([&] {
-    auto kernel = must(Kernel::open(cluster_.loop(), {}, {.versions = VersionRange{4, 5}}));
-    const auto session = Session::open(std::move(kernel), cluster_.address(),
-                                       {.pass = cluster_.login().file_pass, .serve_peers = true});
-    const Client earlier{*session, cluster_.login()};
-    prepare(earlier);
-    EXPECT_EQ(total("kernel_asks_total"), 0);
-
-    // Each takes tiles from the other.
-    next_tile_ = 0;
-    cluster_.on("w0", [&](Client& client) { read(client, 4 * kChunks); });
-    const int64_t given =
-        total("file_peer_bytes_sent_total") + cluster_.loop().counter("file_peer_bytes_sent_total");
-    EXPECT_GT(given, kChunks * kTile);
-    cluster_.loop().sleep_for(1s);
-    next_tile_ = 2 * kChunks;
-    read(earlier, 2 * kChunks);
-    EXPECT_GT(cluster_.machine("w0").loop().counter("file_peer_bytes_sent_total"), kChunks * kTile);
-  });
-}
-
 }  // namespace
 }  // namespace wick::test

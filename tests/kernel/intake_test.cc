@@ -119,13 +119,13 @@ TEST_P(Intake, SendersThatStopHoldNobodyUp) {
 TEST_P(Intake, SendersOfTheLastReleaseShareTheLinkWithACrowd) {
   start_server(0.02);
   for (int count = 0; count < 100; ++count)
-    add_sender(count % 10 == 0 ? std::optional(VersionRange{4, 5}) : std::nullopt);
+    add_sender(count % 10 == 0 ? std::optional(VersionRange{5, 6}) : std::nullopt);
   rig_.run();
   EXPECT_GT(useful(100), 0.7);
 }
 
 TEST_P(Intake, AServerOfTheLastReleaseIsAskedForNoTurns) {
-  start_server(0.02, {.versions = VersionRange{4, 5}});
+  start_server(0.02, {.versions = VersionRange{5, 6}});
   for (int count = 0; count < 20; ++count) add_sender();
   rig_.run();
   EXPECT_EQ(took_.size(), 20);

@@ -282,11 +282,11 @@ TEST_P(Ranges, ASilentOrRestartedServerIsLeftToCalls) {
   rig_.run();
 }
 
-TEST_P(Ranges, AServerOfAnEarlierReleaseIsSentNoAsk) {
-  add_reader(add_server({.limits = {.versions = VersionRange{4, 5}}}),
-             [&](Client& client) { EXPECT_EQ(read(client, kTile), Code::unavailable); });
+TEST_P(Ranges, AServerOfTheLastReleaseAnswersAsks) {
+  add_reader(add_server({.limits = {.versions = VersionRange{5, 6}}}),
+             [&](Client& client) { EXPECT_EQ(read(client, kTile), Code{}); });
   rig_.run();
-  EXPECT_EQ(total("kernel_asks_total"), 0);
+  EXPECT_GT(total("kernel_asks_total"), 0);
 }
 
 std::string asks_for(size_t count, uint32_t size) {

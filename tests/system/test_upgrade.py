@@ -52,7 +52,7 @@ class Upgrade(ClusterTest):
         mounts = [self.enterContext(contextlib.closing(Mount(cluster, node))) for node in ("w0", "w1")]
 
         def await_versions(of_cluster, *upgraded):
-            wanted = {name: 7 if name in upgraded else 6 for name in ("s0", "s1", "s2", "p0", "w0", "w1")}
+            wanted = {name: 8 if name in upgraded else 7 for name in ("s0", "s1", "s2", "p0", "w0", "w1")}
 
             def look():
                 status = cluster.json("status")
@@ -64,22 +64,22 @@ class Upgrade(ClusterTest):
         with steady_calls(cluster), steady_saves(*mounts) as saves:
             with next_release(cluster):
                 cluster.run("node", "restart", "s0", "s1")
-            await_versions(6, "s0", "s1")
+            await_versions(7, "s0", "s1")
             cluster.run("node", "restart", "s1")
-            await_versions(6, "s0")
+            await_versions(7, "s0")
             with next_release(cluster):
                 cluster.run("node", "restart", "s1", "s2")
-            await_versions(7, "s0", "s1", "s2")
+            await_versions(8, "s0", "s1", "s2")
             before = saves()
             eventually(lambda: saves() > before + 1, what="a save after the upgrade")
             self.assertEqual(cluster.text("run", "--", "echo", "later"), "later")
-        shown = "for protocols up to 7: s0 s1 s2\nThe cluster uses protocol 7"
+        shown = "for protocols up to 8: s0 s1 s2\nThe cluster uses protocol 8"
         eventually(lambda: shown in cluster.text("status"), what="the versions in the text")
 
         cluster.run("node", "stop", "s2")
         cluster.run("node", "start", "s2", status=None)
         log = cluster.dir / "nodes/s2/log"
-        eventually(lambda: "the cluster uses protocol version 7" in log.read_text(), what="the refusal")
+        eventually(lambda: "the cluster uses protocol version 8" in log.read_text(), what="the refusal")
         eventually(lambda: not cluster.nodes()["s2"]["up"], what="the end of the old server")
         with next_release(cluster):
             cluster.run("node", "start", "s2")

@@ -108,7 +108,7 @@ Result<proto::PeerReply> Peers::fetch(Call& call, const proto::PeerRequest& requ
     return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
-  if (call.version >= kernel::kFirstVersionWithRanges) reply.set_ticket(ticket_for(*call.pass));
+  reply.set_ticket(ticket_for(*call.pass));
   return reply;
 }
 

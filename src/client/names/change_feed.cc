@@ -24,7 +24,7 @@ constexpr Duration kLongestMove = 2s;
 template <typename Reply>
 Result<Reply> from_this_release(Result<Reply> reply) {
   if (reply || !is_from_earlier_release(reply.error())) return reply;
-  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+  return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
 }
 
 }  // namespace

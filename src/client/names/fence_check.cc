@@ -18,7 +18,7 @@ Result<bool> is_in_name_group(const Client& client, const Capability& object) {
   return client.session.locator().group_at(object.port) >= kFirstNameGroup;
 }
 
-// It also asks beforehand, since other servers, and those of 0.4.0, ignore the origin.
+// It also asks beforehand, since other servers, and those of 0.5.0, ignore the origin.
 template <typename Reply>
 Result<Reply> act_on(const Client& client, const Capability& object, Operation operation) {
   proto::ChangeOrigin origin = name_calls::origin_of(client);
@@ -45,7 +45,7 @@ Result<void> check_fences(const Client& client, const Capability& directory) {
       proto::DirectoryStub(client.session.kernel()).check_fences(directory, origin, {client.deadline()});
   if (checked) return {};
   if (!is_from_earlier_release(checked.error())) return fail(blame_lost_lock(checked.error(), origin));
-  // A server of 0.4.0 can be asked only by a change with no edits.
+  // A server of 0.5.0 can be asked only by a change with no edits.
   const Capability& writable = directory.allows(kWrite) ? directory : client.login.root;
   if (writable.allows(kWrite)) WICK_TRY(Names(client).change(writable, {}));
   return {};

@@ -22,7 +22,7 @@ Result<void> change_limits(const Client& client, const Target& tree, proto::Limi
   }
   const auto reply = DirectorySpaceStub(client.session.kernel()).set_limits(top, change, {client.deadline()});
   if (!reply && is_from_earlier_release(reply.error()))
-    return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+    return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
   WICK_TRY(reply);
   return {};
 }

@@ -26,7 +26,7 @@ auto ask(const Client& client, const Capability& directory, Operation operation,
   auto reply =
       (DirectoryShowsStub(client.session.kernel()).*operation)(directory, request, {client.deadline()});
   if (!reply && is_from_earlier_release(reply.error()))
-    reply = fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+    reply = fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
   return reply;
 }
 

@@ -19,7 +19,7 @@ Result<Reply> ask_about_snapshots(const Client& client, const Capability& direct
   auto reply = (proto::DirectorySnapshotsStub(client.session.kernel()).*operation)(directory, request,
                                                                                    {client.deadline()});
   if (reply || !is_from_earlier_release(reply.error())) return reply;
-  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+  return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
 }
 
 // The top of one of the directory's snapshots, as in `StillTree::hold`.

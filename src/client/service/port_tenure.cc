@@ -81,7 +81,6 @@ bool PortTenure::is_free_to_serve(const proto::TenureState& state) {
   awaits_handlers_ |= state.predecessor_finishing();
   if (state.predecessor_finishing()) predecessor_ends_ = now + kPortLease;
   if (state.predecessor_unfenceable()) handlers_end_.reset();
-  if (!state.can_fence()) return now >= predecessor_ends_;
   if (now < std::min(predecessor_ends_, handlers_end_.value_or(kNever))) return false;
   awaits_handlers_ = true;
   std::ignore = locate_.fence_predecessors(client_.login.run_pass, tenure_, {now + kFencePatience});

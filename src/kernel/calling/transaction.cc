@@ -149,10 +149,10 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Insta
   copy.shown = route_.point();
   CallOptions options = options_;
   options.deadline = deadline_;
-  const uint64_t attempt = channel->version() >= kFirstVersionWithAttempts ? route_.attempt() : 0;
-  copy.exchange.emplace(channel, operation_, urgency_,
-                        Encoded(capability_, operation_, id_, request_, route_.pass(), copy.shown, attempt),
-                        options, woken_, started_, now);
+  copy.exchange.emplace(
+      channel, operation_, urgency_,
+      Encoded(capability_, operation_, id_, request_, route_.pass(), copy.shown, route_.attempt()), options,
+      woken_, started_, now);
 }
 
 void Transaction::abandon(Copy& copy) {

@@ -157,7 +157,8 @@ size_t RangeAnswerer::send_probes() {
 
 Duration RangeAnswerer::wait() const {
   using enum LinkTurns::Cost;
-  if (awaited_.serials.empty() && guesses_.serials.empty()) return {};
+  if (channel_.version() < kFirstVersionWithTurns || (awaited_.serials.empty() && guesses_.serials.empty()))
+    return {};
   const int turns = awaited_.serials.empty() ? std::to_underlying(guess) / std::to_underlying(usual) : 1;
   return std::min(turns * channel_.endpoint().link_turns().link().wait(), kLongestTurn);
 }

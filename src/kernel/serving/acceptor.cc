@@ -122,7 +122,7 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
   // The check of the clock then runs while the welcome and the first call are on their way.
   const Instant now = endpoint_.loop().now();
   greeted_(now);
-  const bool invites = *version >= kFirstVersionWithRanges && invite(*inbox, id, now);
+  const bool invites = *version >= kFirstVersionWithTurns && invite(*inbox, id, now);
   return responder_.answer({from,
                             id,
                             std::string(datagram),

@@ -48,7 +48,7 @@ void ServerChannel::on_packet(const Timestamps& packet) {
 }
 
 void ServerChannel::on_frame(const Frame& frame) {
-  if (frame.is_from_reader() && version_ >= kFirstVersionWithRanges) {
+  if (frame.is_from_reader()) {
     // Without a source, or at a doubted address, only asks are answered, and with less than they take.
     if (frame.type != FrameType::ask && (!inbox_->ranges || is_address_doubted_)) return;
     if (!ranges_)
@@ -255,7 +255,7 @@ void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtSe
 // The client would otherwise take the reply's wait for a loss, and then for silence.
 void ServerChannel::say_if_queued(Ticket ticket) {
   const Duration wait = endpoint().link_turns().link().wait();
-  if (wait < kNotableWait || version_ < kFirstVersionWithRanges) return;
+  if (wait < kNotableWait || version_ < kFirstVersionWithTurns) return;
   add_ticket_frame(FrameType::working, ticket);
   Writer out = add_frame(kQueuedSize);
   write_queued(out, wait);

@@ -13,8 +13,6 @@ namespace wick::kernel {
 inline constexpr size_t kMaxEnvelopeSize = 192;
 inline constexpr size_t kRequestTermsSize = 3;
 inline constexpr size_t kMaxEncodedSize = kMaxMessageSize + kMaxEnvelopeSize;
-// A server of an earlier version calls a request with an attempt malformed.
-inline constexpr ProtocolVersion kFirstVersionWithAttempts = 6;
 
 // On the wire a stamp is one more than the listener's, and this says that it has no durable replies.
 inline constexpr uint64_t kNotDurable = 0;

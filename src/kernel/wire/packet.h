@@ -108,8 +108,8 @@ enum class FrameType : uint8_t {
   turn_receipt = 27,
 };
 
-// For the frames from `ask` on.
-inline constexpr ProtocolVersion kFirstVersionWithRanges = 6;
+// For the frames from `forgo` on, and for a welcome's invitation.
+inline constexpr ProtocolVersion kFirstVersionWithTurns = 7;
 
 inline constexpr size_t kTicketFrameSize = 7;
 inline constexpr size_t kMessageHeaderSize = kTicketFrameSize + 2;

@@ -20,12 +20,11 @@ constexpr int kHoldsPerTurn = 256;
 
 Result<proto::CatalogueCommand> command_by(const Call& call, const Group& group, Salvage& salvage) {
   proto::CatalogueCommand command;
-  if (!call.message.body.empty() && is_open(Gate::fenced_instances, group.version())) {
+  if (!call.message.body.empty() && is_open(Gate::fenced_removals, group.version())) {
     WICK_TRY(salvage.await_common_keys());
     *command.mutable_fences() = fences_of(WICK_TRY(origin_in(call)));
   }
-  if (auto author = author_of(call); author && is_open(Gate::authors, group.version()))
-    *command.mutable_by() = *std::move(author);
+  if (auto author = author_of(call)) *command.mutable_by() = *std::move(author);
   return command;
 }
 

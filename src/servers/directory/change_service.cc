@@ -35,13 +35,10 @@ class PageReader {
   Result<proto::ChangesPage> read() {
     directory_ = WICK_TRY(open_even_if_removed(view_, names_, call_.capability));
     if (!directory_.held().empty()) return held_up();
-    page_.set_whole_since(
-        std::max(events_since(view_, names_.loop().wall_time()), directory_.swept_through()));
+    const stored::DirectoryCounters counters = counters_as_of(view_, names_.loop().wall_time());
+    page_.set_whole_since(std::max(counters.kinds_since(), directory_.swept_through()));
     page_.set_whole_after(directory_.swept_version());
-    const auto counters = get_record<stored::DirectoryCounters>(view_, key::kCounters);
-    page_.set_through(!request_.next().empty() ? request_.through()
-                      : counters               ? counters->last_version()
-                                               : 0);
+    page_.set_through(request_.next().empty() ? counters.last_version() : request_.through());
     scan(key::kEntries, [&](std::string_view key, std::string_view value) {
       add_entry(key.substr(key::kPrefixSize), parse_record<stored::Entry>(value));
     });
@@ -133,8 +130,8 @@ class PageReader {
 }  // namespace
 
 Result<void> ChangeService::verify(Call& call) {
-  if (!is_open(Gate::authors, names_.group().version()))
-    return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+  if (!is_open(Gate::kinds_of_change, names_.group().version()))
+    return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
   if (call.operation == kListRecentCall)
     return check_pass(names_.context(), call.capability, ObjectKind::file_pass, 0);
   call.generation = WICK_TRY(names_.read([&](View& view) {

@@ -98,7 +98,7 @@ auto Coordinator::ask_unless_silent(GroupId group, Operation operation, const Re
 }
 
 Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto::ChangeOrigin& origin) {
-  // Servers of 0.4.0 announce no moves, so while there may be one, all movers take the cluster's one lock.
+  // Servers of 0.5.0 announce no moves, so while there may be one, all movers take the cluster's one lock.
   const bool takes_lock = plan.move && !is_open(Gate::announced_moves, names_.group().version());
   if (takes_lock) plan.add(kRootDirectory).mutable_serialise();
   // Even the coordinator holds that lock as a part, since it must have it while it looks for cycles.
@@ -142,8 +142,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
       *perform.add_steps() = std::move(step);
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
-    if (is_open(Gate::fenced_instances, names_.group().version()))
-      *perform.mutable_instances() = origin.instances();
+    *perform.mutable_instances() = origin.instances();
     *perform.mutable_locks() = origin.locks();
     if (origin.mark() != 0) perform.add_locks(origin.mark());
     *perform.mutable_directories() = origin.directories();
@@ -219,8 +218,8 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
     *request.mutable_origin() = origin;
     *request.mutable_part()->mutable_id() = part_id(transaction.id(), part);
     *request.mutable_part()->mutable_step() = step;
-    if (!is_open(Gate::authors, names_.group().version()))
-      fit_to_format_4(*request.mutable_part()->mutable_step());
+    if (!is_open(Gate::kinds_of_change, names_.group().version()))
+      fit_to_format_5(*request.mutable_part()->mutable_step());
     request.mutable_part()->set_coordinator(names_.id());
     const auto reply = WICK_TRY(names_.ask(group_of(step.object()), &DirectoryPeersStub::prepare, request));
     if (reply.ticket() == 0) return held_up();

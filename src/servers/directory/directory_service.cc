@@ -5,7 +5,6 @@
 #include "protocol/claim_limits.h"
 #include "protocol/clock_forecast.h"
 #include "protocol/frozen.h"
-#include "protocol/gates.h"
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
 #include "replica/skipped_numbers.h"
@@ -434,11 +433,6 @@ Result<proto::Nothing> DirectoryService::check_fences(Call& /*call*/, const prot
 }
 
 Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const proto::Fences& request) {
-  // Until then this group logs changes without their instances' fences.
-  if (!is_open(Gate::fenced_instances, names_.group().version()) &&
-      std::ranges::any_of(request.fences(),
-                          [](const auto& each) { return is_of_instance({.slot = each.slot()}); }))
-    return fail(Code::busy);
   stored::DirectoryCommand command;
   *command.mutable_raise_fences()->mutable_fences() = request.fences();
   WICK_TRY(names_.commit_fence(std::move(command)));

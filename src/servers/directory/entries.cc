@@ -61,8 +61,8 @@ void Entries::record(uint64_t directory, std::string_view name, const stored::En
     if (end.step->has_by()) *past.mutable_ended_by() = end.step->by();
     past.set_tidied(end.step->remove().tidies());
     past.set_moved_to(end.step->remove().moved_to());
-    past.set_renamed(has_authors(format_) && end.step->remove().renamed());
-    past.set_outgrown(has_authors(format_) && end.how == Ending::forgotten && end.step->has_put());
+    past.set_renamed(has_kinds_of_change(format_) && end.step->remove().renamed());
+    past.set_outgrown(has_kinds_of_change(format_) && end.how == Ending::forgotten && end.step->has_put());
   }
   transaction_.put(key::history(directory, name, entry.version()), past.SerializeAsString());
 }
@@ -83,29 +83,21 @@ void Entries::record_forgetting(uint64_t directory, std::string_view name, uint6
   transaction_.put(key::history(directory, name, version), past.SerializeAsString());
 }
 
-void fit_to_format_4(stored::Step& step) {
-  step.clear_by();
-  if (step.has_remove()) {
-    step.mutable_remove()->clear_tidies();
-    step.mutable_remove()->clear_moved_to();
-  }
-  if (!step.has_put()) return;
-  step.mutable_put()->clear_moves_in();
-  step.mutable_put()->clear_revokes();
+void fit_to_format_5(stored::Step& step) {
+  if (!step.put().has_entry()) return;
   // It may come from a group that has been raised a moment earlier.
-  if (step.put().entry().has_by()) step.mutable_put()->mutable_entry()->clear_by();
-  if (step.put().entry().has_moved_by()) step.mutable_put()->mutable_entry()->clear_moved_by();
-  if (step.put().entry().amended()) step.mutable_put()->mutable_entry()->clear_amended();
-  if (step.put().entry().grown_since() != 0) step.mutable_put()->mutable_entry()->clear_grown_since();
+  stored::Entry& entry = *step.mutable_put()->mutable_entry();
+  entry.clear_moved_by();
+  entry.clear_amended();
+  entry.clear_grown_since();
 }
 
-void fit_to_format_4(stored::DirectoryCommand& command) {
-  command.set_format(4);
+void fit_to_format_5(stored::DirectoryCommand& command) {
+  command.set_format(5);
   if (command.has_perform()) {
-    for (stored::Step& step : *command.mutable_perform()->mutable_steps()) fit_to_format_4(step);
+    for (stored::Step& step : *command.mutable_perform()->mutable_steps()) fit_to_format_5(step);
   }
-  if (command.has_prepare()) fit_to_format_4(*command.mutable_prepare()->mutable_part()->mutable_step());
-  if (command.has_forget_versions()) command.mutable_forget_versions()->clear_by();
+  if (command.has_prepare()) fit_to_format_5(*command.mutable_prepare()->mutable_part()->mutable_step());
 }
 
 }  // namespace wick::directory

@@ -15,6 +15,7 @@
 namespace wick::directory {
 
 constexpr bool has_authors(uint32_t format) { return format >= 5; }
+constexpr bool has_kinds_of_change(uint32_t format) { return format >= 6; }
 
 // The last three leave an event.
 enum class Ending : uint8_t { replaced, removed, narrowed, forgotten, unfinished, moved, amended, revoked };
@@ -48,8 +49,8 @@ class Entries {
   uint32_t format_;
 };
 
-// These leave out what format 4 lacks, for a group that a server of 0.4.0 may have to follow.
-void fit_to_format_4(stored::Step& step);
-void fit_to_format_4(stored::DirectoryCommand& command);
+// These leave out what format 5 lacks, for a group that a server of 0.5.0 may have to follow.
+void fit_to_format_5(stored::Step& step);
+void fit_to_format_5(stored::DirectoryCommand& command);
 
 }  // namespace wick::directory

@@ -72,8 +72,8 @@ Result<proto::FoundMember> find_member(const NameGroup& names, uint64_t show, co
 
 Result<void> InventoryService::verify(Call& call) {
   WICK_TRY(check_pass(names_.context(), call.capability, ObjectKind::admin_pass, kAllRights));
-  if (is_open(Gate::snapshots, names_.group().version())) return {};
-  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+  if (is_open(Gate::inventories, names_.group().version())) return {};
+  return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
 }
 
 Result<void> InventoryService::require_own_directory(uint64_t object) const {

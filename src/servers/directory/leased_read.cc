@@ -266,7 +266,7 @@ Result<std::optional<Capability>> LeasedRead::subdirectory(const Opened& directo
   if (!entry || kind_of(*entry) != EntryKind::directory || group_of(entry->object()) != names_.id())
     return std::nullopt;
   const std::optional<GrantId> grant = viewer_.grant_of(capability, *entry);
-  if (!grant || (*grant != GrantId::none && viewer_.is_old())) return std::nullopt;
+  if (!grant) return std::nullopt;
   return capability_of(names_.keys(), *entry, shown_rights(record, *entry, capability.rights), *grant);
 }
 

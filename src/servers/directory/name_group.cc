@@ -50,7 +50,7 @@ Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const Co
   if (!command.has_cut() && !command.has_totals() && !command.has_finish() && !command.has_forget())
     cuts_.pause.wait();
   command.set_format(kFormat);
-  if (!is_open(Gate::authors, group_.version())) fit_to_format_4(command);
+  if (!is_open(Gate::kinds_of_change, group_.version())) fit_to_format_5(command);
   command.set_is_after_recovery(context_.replicas.era() != 0);
   // The command is freed before the wait, while its memory is still in the CPU's cache.
   const std::string bytes = std::exchange(command, {}).SerializeAsString();

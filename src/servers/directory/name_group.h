@@ -27,8 +27,8 @@
 
 namespace wick::directory {
 
-// The format of records and commands that this release writes, once `Gate::authors` is open.
-inline constexpr uint32_t kFormat = 5;
+// The format of records and commands that this release writes, once `Gate::kinds_of_change` is open.
+inline constexpr uint32_t kFormat = 6;
 // How long a server waits for another group before it hands the wait back to its own caller.
 inline constexpr Duration kPeerTimeout = 2s;
 

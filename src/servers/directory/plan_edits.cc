@@ -4,7 +4,6 @@
 #include <set>
 
 #include "protocol/claim_limits.h"
-#include "protocol/gates.h"
 #include "servers/common/authors.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/history.h"
@@ -231,8 +230,7 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
     put.set_unfinished(edit.unfinished());
     put.set_outgrows(edit.outgrows());
     put.set_builds_on(edit.builds_on());
-    if (is_open(Gate::outputs_as_moves, names_.group().version()))
-      put.mutable_entry()->set_is_output(edit.is_output());
+    put.mutable_entry()->set_is_output(edit.is_output());
     if (edit.has_rewrite()) *put.mutable_rewrite() = edit.rewrite();
     put.mutable_entry()->set_interim(edit.interim());
     put.mutable_entry()->set_end_unseen(edit.end_unseen());

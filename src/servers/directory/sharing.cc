@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
@@ -10,9 +9,8 @@
 namespace wick::directory {
 namespace {
 
-bool ends_grants(const NameGroup& names, const stored::Step& revocation) {
-  return wick::kind_of(revocation.object()) == ObjectKind::directory &&
-         is_open(Gate::grants, names.group().version());
+bool ends_grants(const stored::Step& revocation) {
+  return wick::kind_of(revocation.object()) == ObjectKind::directory;
 }
 
 // The commit would be refused, and so must end nothing.
@@ -24,7 +22,6 @@ Result<bool> is_shut_out(NameGroup& names, const proto::ChangeOrigin& origin) {
 }  // namespace
 
 Result<GrantId> grant_for_share(NameGroup& names, GrantId held, const proto::Anchor& directory) {
-  if (!is_open(Gate::grants, names.group().version())) return held;
   proto::Derivation wanted;
   wanted.set_outer(std::to_underlying(held));
   *wanted.mutable_anchor() = directory;
@@ -36,7 +33,7 @@ Result<GrantId> grant_for_share(NameGroup& names, GrantId held, const proto::Anc
 }
 
 Result<GrantId> grant_after_revoking(NameGroup& names, GrantId grant, const stored::Step& revocation) {
-  if (grant == GrantId::none || !ends_grants(names, revocation)) return grant;
+  if (grant == GrantId::none || !ends_grants(revocation)) return grant;
   proto::Derivation wanted;
   wanted.set_inner(std::to_underlying(grant));
   *wanted.mutable_anchor() = anchor_at(revocation.object(), revocation.generation());
@@ -50,7 +47,7 @@ Result<proto::Granted> carry_out_revocation(NameGroup& names, Coordinator& coord
                                             const Call& call, const proto::ChangeOrigin& origin) {
   const stored::Step& revocation = plan.steps.back();
   WICK_CHECK(revocation.has_revoke());
-  const bool ends = ends_grants(names, revocation) && !WICK_TRY(is_shut_out(names, origin));
+  const bool ends = ends_grants(revocation) && !WICK_TRY(is_shut_out(names, origin));
   if (ends) {
     const auto ended = names.grants().end(anchor_at(revocation.object(), revocation.generation()));
     // The caller's kernel sends the call again for as long as it has time.

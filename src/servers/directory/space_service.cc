@@ -78,7 +78,7 @@ Result<proto::TreeSpace> SpaceService::measure(Call& call, const proto::Nothing&
 
 Result<proto::Nothing> SpaceService::set_limits(Call& call, const proto::LimitsChange& change) {
   if (!is_open(Gate::totals, names_.group().version()))
-    return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+    return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
   if (is_frozen(call.object())) return fail(Code::denied, "a snapshot never changes");
   if (change.retention() != 0 && Duration(change.retention()) < kShortestRetention)
     return fail(Code::invalid, "a retention is at least 1 s");

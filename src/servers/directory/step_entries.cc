@@ -137,8 +137,9 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   if (!only_amends(put)) inherit_guard(entry, subject.entry);
   if (step.has_by() && !only_amends(put) && !put.moves_in()) *entry.mutable_by() = step.by();
   entry.clear_moved_by();
-  entry.set_amended(has_authors(format_) && only_amends(put));
-  if (has_authors(format_) && put.moves_in() && !only_amends(put)) *entry.mutable_moved_by() = step.by();
+  entry.set_amended(has_kinds_of_change(format_) && only_amends(put));
+  if (has_kinds_of_change(format_) && put.moves_in() && !only_amends(put))
+    *entry.mutable_moved_by() = step.by();
   if (step.has_claim() && !step.claim().staged() && subject.entry && subject.entry->has_link())
     names_.link_changes().emplace_back(placed_by(step, subject.entry->link())).set_doubted(true);
   if (step.has_claim()) {
@@ -153,7 +154,7 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
       versions_.for_entry(step.object(), step.name(), std::max(directory.version(), put.version_floor())));
   note_floor(directory, put);
   entry.set_version(directory.version());
-  entry.set_grown_since(has_authors(format_) ? grown_since(put, subject.entry) : 0);
+  entry.set_grown_since(has_kinds_of_change(format_) ? grown_since(put, subject.entry) : 0);
   if (step.has_shown_rights()) {
     export_entry(names_.keys(), directory, step.shown_rights(), shown_grant(step, entry), step.name(), entry,
                  *reply_.add_entries());

@@ -35,20 +35,23 @@ void skip_lost_versions(Transaction& transaction) {
 }
 
 void note_format(stored::DirectoryCounters& counters, uint32_t format, int64_t now) {
-  // No tick is behind the clock, though a recovery takes them ahead of it.
-  if (has_authors(format) && !has_authors(counters.format()) && counters.last_version() != 0) {
+  if (format > counters.format() && counters.last_version() != 0) {
+    // No tick is behind the clock, though a recovery takes them ahead of it.
     const int64_t ticks =
         std::min<int64_t>(counters.last_version() >> kGroupBits, (Duration(now) - kEpoch) / kTick);
-    counters.set_events_since((kEpoch + (ticks + 1) * kTick).count());
+    const int64_t since = (kEpoch + (ticks + 1) * kTick).count();
+    if (has_authors(format) && !has_authors(counters.format())) counters.set_events_since(since);
+    if (has_kinds_of_change(format) && !has_kinds_of_change(counters.format()))
+      counters.set_kinds_since(since);
   }
   counters.set_format(format);
 }
 
-int64_t events_since(View& view, int64_t now) {
+stored::DirectoryCounters counters_as_of(View& view, int64_t now) {
   auto counters =
       get_record<stored::DirectoryCounters>(view, key::kCounters).value_or(stored::DirectoryCounters());
   note_format(counters, kFormat, now);
-  return counters.events_since();
+  return counters;
 }
 
 uint64_t Versions::after(uint64_t floor) {

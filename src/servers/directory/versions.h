@@ -21,8 +21,9 @@ void skip_lost_versions(Transaction& transaction);
 
 // For a command that stores the counters.
 void note_format(stored::DirectoryCounters& counters, uint32_t format, int64_t now);
-// A wall time since which every move and new attribute in the group has left an event.
-int64_t events_since(View& view, int64_t now);
+// They say since when the group's history has had what each format brought. That is about now, for a format
+// that it has not written yet.
+stored::DirectoryCounters counters_as_of(View& view, int64_t now);
 
 // Gives out the versions of one command.
 class Versions {

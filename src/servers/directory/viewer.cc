@@ -1,6 +1,5 @@
 #include "servers/directory/viewer.h"
 
-#include "protocol/gates.h"
 #include "servers/common/callers.h"
 #include "servers/directory/reading.h"
 
@@ -19,8 +18,7 @@ proto::Derivation derivation_of(GrantId of_directory, const stored::Entry& entry
 
 Viewer::Kind kind_of_caller(const Call& call) {
   const bool is_processor = call.pass && wick::kind_of(call.pass->object) == ObjectKind::pool_pass;
-  if (is_open(Gate::grants, call.version)) return is_processor ? Viewer::Kind::processor : Viewer::Kind::desk;
-  return is_processor ? Viewer::Kind::old_processor : Viewer::Kind::old_desk;
+  return is_processor ? Viewer::Kind::processor : Viewer::Kind::desk;
 }
 
 }  // namespace
@@ -40,9 +38,7 @@ Viewer::Viewer(NameGroup& names, const Call& call) : names_(names), kind_(kind_o
 
 // A job's root has lost its login's grant, but what the job finds behind a link must still end with that.
 std::optional<GrantId> Viewer::evident(const Capability& directory, const stored::Entry& entry) const {
-  if (kind_ == Kind::processor && entry.grant() == 0 && is_link_to_directory(entry) &&
-      is_open(Gate::grants, names_.group().version()))
-    return std::nullopt;
+  if (kind_ == Kind::processor && entry.grant() == 0 && is_link_to_directory(entry)) return std::nullopt;
   return evident_grant(directory.grant, entry);
 }
 
@@ -74,13 +70,6 @@ bool Viewer::show(const Capability& directory, const stored::Directory& record, 
   export_entry(names_.keys(), record, directory.rights, shown, name, entry, out);
   if (is_shown_to_all_members(directory, entry))
     out.set_content(capability_of(names_.keys(), entry, kRead, GrantId{entry.grant()}).wire());
-  if (!is_old() || shown == GrantId::none || entry.object() == 0) return grant.has_value();
-  // A processor shows its jobs no capability, so it can do without the grant. Anybody may pose as an old
-  // desk, so that sees a dead link.
-  Capability plain =
-      capability_of(names_.keys(), entry, shown_rights(record, entry, directory.rights), GrantId::none);
-  if (kind_ == Kind::old_desk || has_ended(names_.context(), shown)) plain.check = {};
-  out.set_capability(plain.wire());
   return grant.has_value();
 }
 

@@ -18,8 +18,7 @@ Result<GrantId> grant_through(NameGroup& names, GrantId of_directory, const stor
 // read should then give `busy`.
 class Viewer {
  public:
-  // A 0.4.0 client refuses any reply that has a grant.
-  enum class Kind : uint8_t { desk, processor, old_desk, old_processor };
+  enum class Kind : uint8_t { desk, processor };
 
   Viewer(NameGroup& names, const Call& call);
 
@@ -33,7 +32,6 @@ class Viewer {
   Result<std::optional<GrantId>> ask_for_grant(const Capability& directory, const stored::Entry& entry) const;
 
   Kind kind() const { return kind_; }
-  bool is_old() const { return kind_ == Kind::old_desk || kind_ == Kind::old_processor; }
 
  private:
   // A processor gets one grant for all of a show's members, so that it caches the show once.

@@ -23,8 +23,6 @@ GrantService::GrantService(const ServerContext& context, std::function<void()> t
 }
 
 Result<proto::GrantNumber> GrantService::derive(Call& /*call*/, const proto::Derivation& wanted) {
-  // The asker's group has the version, so this one is about to follow.
-  if (!is_open(Gate::grants, group_.version())) return fail(Code::busy);
   ++asked_;
   const auto known = WICK_TRY(
       group_.query([&](View& view) -> Result<std::optional<GrantId>> { return find_grant(view, wanted); }));
@@ -52,7 +50,6 @@ Result<void> GrantService::commit_end(const proto::Anchor& anchor) {
 }
 
 Result<proto::Nothing> GrantService::end(Call& /*call*/, const proto::Anchor& anchor) {
-  if (!is_open(Gate::grants, group_.version())) return fail(Code::busy);
   WICK_TRY(commit_end(anchor));
   Result<void> told = tell([&](View& view, uint32_t& last) {
     Marks marks = marks_of_anchored(view, anchor, last);
@@ -84,14 +81,12 @@ Result<proto::Nothing> GrantService::change_member(Call& /*call*/, const proto::
 }
 
 Result<void> GrantService::end_logins_of(uint64_t account) {
-  if (!is_open(Gate::grants, group_.version())) return {};
   proto::Anchor anchor;
   anchor.set_account(account);
   return commit_end(anchor);
 }
 
 Result<void> GrantService::tell_of_all_ended() {
-  if (!is_open(Gate::grants, group_.version())) return {};
   const uint64_t skipped = WICK_TRY(skipped_numbers(group_));
   WICK_TRY(tell(marks_of_ended));
   told_of_skipped_ = skipped;

@@ -4,7 +4,6 @@
 
 #include "client/names/fences.h"
 #include "client/names/instance_fences.h"
-#include "protocol/gates.h"
 #include "protocol/group_counts.h"
 #include "protocol/port_proof.h"
 #include "protocol/retry.h"
@@ -160,7 +159,7 @@ Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& 
     return tenure_of(view, port, tenure.epoch());
   }));
   state.set_generations_to_skip(skipped);
-  state.set_can_fence(is_open(Gate::fenced_instances, group_.version()));
+  state.set_can_fence(true);
   finishing_.describe_those_before(port, tenure, context_.loop().now(), state);
   if (!has_moved) return state;
   Command command;
@@ -175,7 +174,6 @@ Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& 
 
 Result<proto::Nothing> TableService::fence_predecessors(Call& call, const proto::Tenure& tenure) {
   const std::string port = WICK_TRY(proven(tenure.proof()));
-  if (!is_open(Gate::fenced_instances, group_.version())) return fail(Code::busy);
   WICK_TRY(group_.query([&](View& view) { return tenure_of(view, port, tenure.epoch()); }));
   const Fence fence = instance_fence(WICK_TRY(Port::from_wire(port)), tenure.epoch());
   WICK_TRY(busy_if_silent(raise_fences(context_.session, context_.keys.server_pass(), {&fence, 1},

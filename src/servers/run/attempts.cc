@@ -7,7 +7,6 @@
 #include "client/jobs/frame_tokens.h"
 #include "client/leases/passes.h"
 #include "client/names/fences.h"
-#include "protocol/gates.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "protocol/retry.h"
@@ -331,8 +330,7 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
     process.mutable_by_lead()->set_leads_root(job.record.leads_root());
   }
   launch.set_holds_units(!job.record.uses().empty());
-  launch.set_renews_units(launch.holds_units() && job.record.service() &&
-                          is_open(Gate::renewed_units, journal_.version()));
+  launch.set_renews_units(launch.holds_units() && job.record.service());
   launch.set_generation(job.record.generation());
   launch.set_job(job.id());
   if (!job.chunks().empty()) apply_frames(process, job, attempt.task());

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "client/leases/passes.h"
-#include "protocol/gates.h"
 #include "protocol/process_objects.h"
 #include "protocol/request_limits.h"
 #include "servers/common/callers.h"
@@ -187,8 +186,6 @@ Result<proto::Nothing> JobService::tag(Call& call, const proto::Tagging& tagging
 Result<proto::Nothing> JobService::set_limit(Call& call, const proto::LimitSetting& setting) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
   WICK_TRY(check_label(setting.name()));
-  if (setting.per_machine() && !is_open(Gate::limits_per_machine, farm->context.replicas.version()))
-    return fail(Code::invalid, "a limit can count machines once every server has been upgraded");
   WICK_TRY(farm->limits.set(setting));
   farm->attempts.dispatch();
   return farm->journal.answer(call, proto::Nothing{});

@@ -1,6 +1,5 @@
 #include "servers/run/job_table.h"
 
-#include "protocol/gates.h"
 #include "protocol/shared_limit.h"
 #include "servers/run/dependencies.h"
 #include "servers/run/keys.h"
@@ -229,8 +228,7 @@ void JobTable::finish(Job& job) {
   job.descriptor.reset();
   journal_.erase(key(Table::unfinished, job.id()));
   journal_.put(key(Table::expiry, job.record.finished_at(), job.id()));
-  // A leader of an earlier release would never erase these.
-  if (job.state() == proto::FAILED && is_open(Gate::listed_failures, journal_.version())) {
+  if (job.state() == proto::FAILED) {
     for (const std::string& listed : failure_keys(job)) journal_.put(listed);
   }
 

@@ -335,8 +335,7 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
   WICK_TRY(admit_caller(context_, call));
   proto::ReadReply reply;
   if (chunks.size() == 1 && chunks[0] && !request.complaint()) {
-    if (request.has_keys_for() && call.version >= kernel::kFirstVersionWithRanges)
-      reply.set_keys(issue_keys(call, request));
+    if (request.has_keys_for()) reply.set_keys(issue_keys(call, request));
     LeafHashCache::Vouched vouched;
     if (request.leaves() != 0) {
       vouched = WICK_TRY(vouch_for(*chunks[0]));

@@ -3,6 +3,6 @@
 
 namespace wick {
 
-VersionRange built_versions() { return {.oldest = 6, .newest = 7}; }
+VersionRange built_versions() { return {.oldest = 7, .newest = 8}; }
 
 }  // namespace wick

@@ -60,7 +60,7 @@ Result<void> ShowService::verify(Call& call) {
                     })).generation();
   if (is_frozen(call.object())) return fail(Code::denied, "a snapshot never changes, and has no members");
   if (is_open(Gate::shows, names_.group().version())) return {};
-  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
+  return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
 }
 
 Result<proto::Nothing> ShowService::found(Call& call, const proto::ShowFounding& request) {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "protocol/frozen.h"
-#include "protocol/gates.h"
 #include "protocol/snapshot_limits.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/snapshots/as_of.h"
@@ -156,7 +155,6 @@ Result<void> Cutter::run_round(const Wishes& wishes, Duration longest_pause) {
 }
 
 Result<stored::CutState> Cutter::get_ready(Call& /*call*/, const proto::Nothing& /*request*/) {
-  if (!is_open(Gate::snapshots, names_.group().version())) return held_up();
   std::vector<uint64_t> closed;
   for (const auto& [id, claim] : names_.claims().all()) {
     if (is_closed_but_unnamed(claim)) closed.push_back(id);

@@ -1,6 +1,5 @@
 #include "servers/directory/snapshots/endings.h"
 
-#include "protocol/gates.h"
 #include "servers/common/shared_settings.h"
 #include "servers/directory/entries.h"
 #include "servers/directory/history.h"
@@ -48,10 +47,8 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
     if (!directory.held().empty()) return held_up();
     view.observe({capability.object});
     proto::Endings page;
-    page.set_whole_since(
-        is_open(Gate::authors, names.group().version())
-            ? std::max({now - retention.count(), events_since(view, now), directory.swept_through()})
-            : now);
+    page.set_whole_since(std::max(
+        {now - retention.count(), counters_as_of(view, now).events_since(), directory.swept_through()}));
     int keys = 0;
     bool has_grants = true;
     const auto add = [&](std::string_view key, std::string_view value) {

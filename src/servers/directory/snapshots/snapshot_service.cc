@@ -74,11 +74,6 @@ Result<void> SnapshotService::verify(Call& call) {
   return {};
 }
 
-Result<void> SnapshotService::require_gate() const {
-  if (is_open(Gate::snapshots, names_.group().version())) return {};
-  return fail(Code::unavailable, "this needs release 0.5.0 on every server: finish the upgrade");
-}
-
 Result<std::string> SnapshotService::take_named(CutCommand naming, const Call* answers) {
   WICK_TRY(names_.group().require_room());
   const uint64_t root = naming.directory();
@@ -92,7 +87,6 @@ Result<std::string> SnapshotService::take_named(CutCommand naming, const Call* a
 }
 
 Result<proto::SnapshotInfo> SnapshotService::create(Call& call, const proto::SnapshotRequest& request) {
-  WICK_TRY(require_gate());
   WICK_TRY(check_name(request.name()));
   CutCommand command = command_on(call);
   command.mutable_name()->set_name(request.name());
@@ -117,7 +111,8 @@ Result<proto::Nothing> SnapshotService::remove(Call& call, const proto::Snapshot
   WICK_TRY(check_name(request.name()));
   CutCommand command = command_on(call);
   command.set_remove(request.name());
-  *command.mutable_fences() = fences_of(request.origin());
+  if (is_open(Gate::fenced_removals, names_.group().version()))
+    *command.mutable_fences() = fences_of(request.origin());
   WICK_TRY(remove_named(std::move(command), &call));
   return proto::Nothing();
 }
@@ -172,7 +167,6 @@ Result<proto::NameEntry> SnapshotService::open_shelf(Call& call, const proto::No
 }
 
 Result<proto::Nothing> SnapshotService::schedule(Call& call, const proto::ScheduleRequest& request) {
-  WICK_TRY(require_gate());
   CutCommand command = command_on(call);
   stored::SnapshotSchedule& schedule = *command.mutable_schedule();
   if (request.every() != 0) {
@@ -196,7 +190,6 @@ Result<proto::Nothing> SnapshotService::schedule(Call& call, const proto::Schedu
 }
 
 Result<proto::Granted> SnapshotService::borrow(Call& call, const proto::Nothing& /*request*/) {
-  WICK_TRY(require_gate());
   if (is_frozen(call.object())) return fail(Code::invalid, "it is in a snapshot already");
   const stored::Cut cut = WICK_TRY(take_cut(names_, call.object(), true));
   return names_.read([&](View& view) {
@@ -216,7 +209,6 @@ Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::Snapshot
 }
 
 Result<proto::Endings> SnapshotService::list_endings(Call& call, const proto::EndingsRequest& request) {
-  WICK_TRY(require_gate());
   return directory::list_endings(names_, call, request);
 }
 

@@ -28,7 +28,6 @@ class SnapshotService : public proto::DirectorySnapshotsService {
   Result<proto::Nothing> renew(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> give_back(Call& call, const proto::Nothing& request) override;
 
-  Result<void> require_gate() const;
   // `naming` lacks only the cut.
   Result<std::string> take_named(stored::CutCommand naming, const Call* answers);
   Result<void> remove_named(stored::CutCommand removal, const Call* answers);
