@@ -57,7 +57,7 @@ def calls(events: list[Event]) -> Iterator[str]:
             yield f"a call outlived its timeout: {call}"
     for event in events:
         if event.get("outcome", "ok") not in ANY_CALL and event["outcome"] not in ALSO.get(event["op"], ()):
-            yield f"no fault explains this answer: {event}"
+            yield f"no fault explains this answer, {event['outcome']} ({event.get('said')}): {event}"
 
 
 def files(events: list[Event]) -> Iterator[str]:

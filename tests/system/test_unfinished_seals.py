@@ -62,7 +62,7 @@ class UnfinishedSeals(ClusterTest):
             eventually(lambda: run.terminate() or run.poll() is not None, 120, "its end")
         self.assertEqual([name for name in self.names("/pub") if name != "v2"], ["v1"])
 
-    def test_a_seal_whose_copy_was_swept_does_not_blame_its_source(self):
+    def test_a_seal_whose_copy_was_swept_starts_again(self):
         self.cluster.run("mkdir", "-p", "/deep" + "/d" * 100)
         self.cluster.run("fault", "net", "--delay", "20ms")
         with self.cluster.start("seal", "/deep", "/pub/v2", stderr=subprocess.PIPE, text=True) as run:
@@ -70,6 +70,10 @@ class UnfinishedSeals(ClusterTest):
             run.send_signal(signal.SIGSTOP)
             try:
                 self.w.seal("/kit", "/pub/v3")
+                self.assertEqual(self.names("/pub"), ["v1", "v3"])
+                self.cluster.run("fault", "net", "--delay", "0ms")
             finally:
                 run.send_signal(signal.SIGCONT)
-            self.assertIn("the unfinished copy was removed meanwhile", run.communicate()[1])
+            self.assertEqual((run.communicate()[1], run.returncode), ("", 0))
+        self.assertEqual(self.names("/pub"), ["v1", "v2", "v3"])
+        self.assertTrue(self.w.lookup("/pub/v2" + "/d" * 100).sealed)

@@ -86,6 +86,8 @@ class StopWatcher {
     changed_.wait();
   }
 
+  bool has_stopped() const { return stopped_; }
+
   Result<void> unless_stopped(const std::function<Result<void>()>& work) {
     std::optional<Result<void>> outcome;
     Threads worker(loop_);
@@ -236,10 +238,9 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
   const Capability parent = WICK_TRY(name_calls::resolve_parent(client, copy));
   if (names.lookup({parent, {copy.names.back()}}))
     return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
-  Scaffold scaffold(client, parent, copy.names.back());
-  StopWatcher watcher(client.session.loop(), wait_for_stop);
-  StillTree still(client);
-  const auto build = [&]() -> Result<Entry> {
+  Loop& loop = client.session.loop();
+  StopWatcher watcher(loop, wait_for_stop);
+  const auto build = [&](Scaffold& scaffold, StillTree& still) -> Result<Entry> {
     const Capability held = still.hold(tree, source).capability;
     WICK_TRY(scaffold.clear_ground());
     const Entry top = WICK_TRY(scaffold.make(source.mode));
@@ -249,10 +250,17 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
     WICK_TRY(wait_for_stop ? watcher.unless_stopped(fill) : fill());
     return scaffold.finish();
   };
-  Result<Entry> named = build();
-  if (!named) named = fail(scaffold.abandon(std::move(named).error()));
-  still.let_go();
-  return named;
+  // Another seal takes a builder that is paused or cut off for dead. That costs only the work so far.
+  for (Instant give_up = kNever; loop.now() < give_up; give_up = std::min(give_up, client.deadline())) {
+    Scaffold scaffold(client, parent, copy.names.back());
+    StillTree still(client);
+    Result<Entry> named = build(scaffold, still);
+    if (!named) named = fail(scaffold.abandon(std::move(named).error()));
+    still.let_go();
+    if (!scaffold.was_swept() || watcher.has_stopped()) return named;
+  }
+  return fail(Code::timeout,
+              "this machine kept falling silent, so other seals kept removing the unfinished copy");
 }
 
 Result<Entry> Names::seal(const Target& tree, const Target& copy) { return trees::seal(client_, tree, copy); }

@@ -89,14 +89,14 @@ Result<void> Scaffold::remove() {
 }
 
 Error Scaffold::abandon(Error error) {
-  if (stage_ == Stage::absent) return error;
+  if (stage_ == Stage::absent || was_swept()) return error;
   const Result<void> removed = remove();
   if (removed) std::ignore = sign_of_life_->release();
-  const bool gone = removed || (stage_ == Stage::exists && removed.error().code == Code::not_found);
-  if (gone && !removed && error.code == Code::not_found)
+  if (!removed && stage_ == Stage::exists && removed.error().code == Code::not_found) stage_ = Stage::swept;
+  if (was_swept() && error.code == Code::not_found)
     return {Code::version_conflict,
             "the unfinished copy was removed meanwhile, perhaps by another seal; do it again"};
-  if (gone || stage_ == Stage::may_be_named) return error;
+  if (removed || was_swept() || stage_ == Stage::may_be_named) return error;
   return {error.code == Code::outcome_unknown ? error.code : Code::incomplete,
           fmt::format("{}; remove the unfinished copy {}", error.message, quoted_name(place_.names.back()))};
 }

@@ -26,9 +26,11 @@ class Scaffold {
   Result<Entry> finish();
   // Removes whatever there is of the tree after an error, and gives the error that is true afterwards.
   Error abandon(Error error);
+  // Whether `abandon` found that somebody else had removed the tree, which may have caused the error.
+  bool was_swept() const { return stage_ == Stage::swept; }
 
  private:
-  enum class Stage : uint8_t { absent, may_exist, exists, may_be_named };
+  enum class Stage : uint8_t { absent, may_exist, exists, may_be_named, swept };
 
   Result<void> remove();
   Result<void> remove_copies_of_the_dead();
