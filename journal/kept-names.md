@@ -3,7 +3,7 @@
 **The problem.** [With no timeouts](names-in-linux.md), each open crossed FUSE once for each part of its path. A warm compile with its headers five folders deep made
 1,304 requests of its own node, and waited for the servers about once. A prototype that simply gave timeouts won most of that back, and was not safe.
 
-**The choice.** An isolated job's names are a bet that the output gate settles. [The internals](../docs/internals/mount-freshness.md#kept-names) have the rule.
+**The choice.** An isolated job's names are a bet that the output gate settles. Nothing left the job until Linux had given every name back unchanged, and otherwise the command was run again. It [has been deleted](#why-it-was-deleted).
 
 ## When the bet ends
 
@@ -83,3 +83,25 @@ The idea was to keep only folders in Linux, and check them all at the one reques
 `open` with `O_PATH` succeeds, `readlink` gives `EINVAL`, and so `realpath` confirms a folder that has gone. `cp` and `mv` open their target folder with `O_PATH`. Linux's retry after `ESTALE` starts again from
 that descriptor, not from the path, so they would write into a folder that had been moved away before they started. The mount cannot refuse that either, since it looks just like a shell that
 was inside the folder before the move. Only a gate makes such answers harmless, and a workstation has none. Nor does a job with the network.
+
+## Why it was deleted
+
+"A place that it does not know still costs only time" was wrong. On Linux 7.3 three such places had new names, so [a job with no fault was started twice](bugs/a-job-was-started-twice.md).
+
+| Option | |
+| --- | --- |
+| Add the three names | The next kernel renames others. A name that matches by mistake would leave a stale entry |
+| Wait for ever in place of the second start | Threads that queue for a folder's lock would hang the job |
+| Fail the attempt in its place | A sound job would fail, and so would one behind a pause of 0.4 s |
+| **Keep no names** | Linux never says that it has applied an answer, so nothing else is exact |
+
+The returners and the second start went too. The output gate stays, for a clock that has stopped. [The patch](kept-names.patch) brings it all back.
+
+`bench/programs/waits.py --rounds 2`, once on each side of the deletion. The machine was too busy for times.
+
+| Requests | `gcc` | `numpy` | `libraries` | `link` | `git` | `cmake` |
+| --- | --- | --- | --- | --- | --- | --- |
+| With kept names | 389 | 508 | 444 | 1,501 | 527 | 4,877 |
+| Without | 1,304 | 1,280 | 1,977 | 4,096 | 889 | 4,885 |
+
+Software in a sealed tree still has its names kept, since those never change.

@@ -41,9 +41,7 @@ class FuseMount final : public Mount {
     tree.outputs.declare(outputs, mounts);
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
-    if (!isolated) return;
-    tree.sink.isolate();
-    tree.linux_names.begin(tree.client);
+    if (isolated) tree.sink.isolate();
   }
 
   bool lets_output_pass() override {
@@ -71,7 +69,6 @@ class FuseMount final : public Mount {
  private:
   void on_request(const fuse_in_header& header) {
     ++*requests_;
-    dispatcher_->tree.linux_names.note_request(header);
     if (latest_request_ != nullptr && header.unique > *latest_request_) *latest_request_ = header.unique;
     asked_ = true;
     if (dispatcher_->threads.size() == 0) dispatcher_->tree.index.clear_marks(dispatcher_->tree.inodes);

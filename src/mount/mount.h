@@ -35,8 +35,6 @@ struct MountOptions {
   int lister_descriptor = -1;
   // The socket of platform/linux/turn_helper.h, which the mount takes over.
   int turns_descriptor = -1;
-  // For a job: the socket of protocol/name_returns.h, which the mount takes over.
-  int returners_descriptor = -1;
   // A job may be user 0 in the namespace in which it was mounted, but is never privileged.
   bool for_job = true;
   // Where a workstation has mounted it. A job's has a pid namespace to itself, and does not need to know.

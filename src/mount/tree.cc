@@ -47,7 +47,6 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       committer(client, claimed, claimed_names,
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
       core(client, {pages, processes, connection, sink, last_resorts(loop)}, inodes, committer),
-      linux_names(processes, outputs, Descriptor(options.returners_descriptor)),
       index(client, index_for(user, options), options.for_job),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor), kernel_cache.fills()) {
   publisher.on_saved = [this, tell_drafts = publisher.on_saved](Inode& inode) {

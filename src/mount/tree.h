@@ -10,7 +10,6 @@
 #include "mount/files/open_changes.h"
 #include "mount/files/overlap.h"
 #include "mount/freshness/kernel_cache.h"
-#include "mount/freshness/linux_names.h"
 #include "mount/freshness/linux_pages.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
@@ -66,7 +65,6 @@ struct Tree {
   PatientReads read_bytes{client};
   Overlap overlap{client, drafts.failures()};
   EntryReplies replies{client.session, inodes, kernel_cache, outputs};
-  LinuxNames linux_names;
   OpenChanges open_changes{loop};
   IndexFeeder index;
   Inputs inputs;

@@ -35,7 +35,7 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
     std::shared_ptr<Mount> served =
         WICK_TRY(Mount::serve(loop, client,
                               {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
-                               fuse.lister_descriptor, fuse.turns_descriptor, fuse.returners_descriptor}));
+                               fuse.lister_descriptor, fuse.turns_descriptor}));
     Mount* mount = served.get();
     return process::JobMount{std::move(served),
                              [mount] { return mount->lets_output_pass(); },

@@ -5,7 +5,6 @@
 #include <csignal>
 #include <utility>
 
-#include "client/leases/output_gate.h"
 #include "servers/process/endings.h"
 #include "wick/threads.h"
 
@@ -42,7 +41,6 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   void prepare(const proto::Plan& plan, const Client& client) override {
     plan_ = plan;
     client_.emplace(client);
-    if (!variable(kKeepsNames).empty()) client.login.gate->let_names_be_kept(client);
   }
 
   Ending run(const proto::Plan& /*plan*/, const OutputSink& sink) override {

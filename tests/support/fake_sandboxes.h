@@ -11,9 +11,6 @@
 
 namespace wick::process {
 
-// A command that has this variable is the holder of its gate's `KeptNames`.
-inline constexpr const char* kKeepsNames = "KEEPS_NAMES";
-
 // What a fake command can see and do.
 class FakeProcess {
  public:

@@ -1,6 +1,5 @@
 #include "client/claims/name_claim.h"
 
-#include "client/leases/output_gate.h"
 #include "client/names/name_calls.h"
 #include "protocol/safety_times.h"
 
@@ -18,8 +17,6 @@ Result<void> claim_name(const Client& client, Claim& claim, const Capability& di
                         const std::string& name, std::optional<uint64_t> if_version,
                         const proto::ClaimTerms& terms,
                         google::protobuf::RepeatedPtrField<std::string>* spares) {
-  // A guess leaves no trace.
-  if (!terms.is_guess()) WICK_TRY(settle_kept_names(client));
   proto::ChangeRequest request;
   proto::NameEdit& edit = *request.add_edits();
   edit.set_name(name);

@@ -2,7 +2,6 @@
 
 #include "client/claims/claim.h"
 #include "client/claims/claimant.h"
-#include "client/leases/output_gate.h"
 #include "client/names/name_calls.h"
 
 namespace wick {
@@ -43,7 +42,6 @@ Result<std::unique_ptr<Reservation>> reserve_name(const Client& client, const Ta
                                                   std::function<void()> on_recall, uint64_t part_of) {
   const std::string& name = target.names.back();
   WICK_TRY(check_name(name));
-  WICK_TRY(settle_kept_names(client));
   const bool hides = on_recall != nullptr;
   auto reservation = std::make_unique<ClaimedName>(client, target, std::move(on_recall));
   proto::ChangeRequest request;

@@ -1,6 +1,5 @@
 // Keeps what a process has made from leaving its machine until it is certain that the process was shown no
-// stale name. It may have been, if the machine was paused with its clock stopped while a lease was running,
-// or by the holder of its `KeptNames`.
+// stale name. It may have been, if the machine was paused with its clock stopped while a lease was running.
 #pragma once
 
 #include <memory>
@@ -10,22 +9,12 @@
 
 namespace wick {
 
-class KeptNames;
-
 class OutputGate {
  public:
-  enum class Run : uint8_t { first, second };
-
   // Null unless the client acts for a sandbox.
   static std::shared_ptr<OutputGate> of(const Client& client) { return client.login.gate; }
 
-  explicit OutputGate(Session& session, Run run = Run::first);
-
-  // For an isolated process that has not started. Null on a second run, so that there is never a third.
-  std::shared_ptr<KeptNames> let_names_be_kept(const Client& client);
-  const std::shared_ptr<KeptNames>& kept_names() const { return kept_names_; }
-  // Whether its kept names may yet turn out to be stale, or have.
-  bool may_run_again() const;
+  explicit OutputGate(Session& session);
 
   // Notes that the process has started, and so may read names from now on.
   void start() { state_ = State::running; }
@@ -33,11 +22,11 @@ class OutputGate {
   // `fenced` if nothing more ever may, or `unavailable` at the deadline.
   Result<void> pass(Instant deadline);
   // The same for a change whose server will check the clock.
-  Result<void> pass_but_for_clock(Instant deadline);
+  Result<void> pass_but_for_clock() const;
   // As `pass`, after the process has exited. Once it has succeeded, `pass` no longer waits.
   Result<void> pass_for_good(Instant deadline);
   bool needs_check() const { return state_ == State::running; }
-  bool shut() const;
+  bool shut() const { return state_ == State::shut; }
 
   std::weak_ptr<Claimant> claimant;  // That of the process's mount, which holds its locks.
 
@@ -45,15 +34,11 @@ class OutputGate {
   enum class State : uint8_t { open, running, shut };
 
   Session& session_;
-  Run run_;
   State state_ = State::open;
-  std::shared_ptr<KeptNames> kept_names_;
   ClockStopWatch clock_stop_;
 };
 
 // Passes the client's gate, if it has one.
 Result<void> pass_output_gate(const Client& client, Instant deadline);
-// For a claim that stores nothing, but that others can notice. A second run could not take that back.
-Result<void> settle_kept_names(const Client& client);
 
 }  // namespace wick

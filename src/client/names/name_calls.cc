@@ -235,7 +235,7 @@ Result<void> send_change(const Client& client, std::span<TouchedName> touched,
   if (!to && !touched.empty()) to = touched.back().directory.port;
   const Instant deadline = client.deadline();
   return send_past_gate(client, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
-    WICK_TRY(gate->pass_but_for_clock(deadline));
+    WICK_TRY(gate->pass_but_for_clock());
     const auto forecast =
         to && gate->needs_check() ? client.session.kernel().forecast_clock(*to) : std::nullopt;
     if (forecast) {

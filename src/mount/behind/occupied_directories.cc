@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "client/claims/claimed_mkdir.h"
-#include "client/leases/output_gate.h"
 #include "client/names/name_calls.h"
 #include "mount/tree.h"
 #include "protocol/safety_times.h"
@@ -84,7 +83,6 @@ void OccupiedDirectories::start_upkeep() {
 }
 
 Result<void> OccupiedDirectories::take(Occupancy& occupancy) {
-  WICK_TRY(settle_kept_names(tree_.client));
   const Instant deadline = tree_.client.deadline();
   const Semaphore::Held turn = occupancy.turn.acquire(1, deadline);
   if (!turn) return fail(Code::timeout, "the servers did not answer");

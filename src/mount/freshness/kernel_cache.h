@@ -2,7 +2,6 @@
 //
 // It may keep no name, absence or directory's attributes that can change. A timeout starts only when the
 // asking thread runs again, which can be after any lease has ended, and a reply cannot be called back.
-// linux_names.h has the one exception.
 #pragma once
 
 #include <memory>

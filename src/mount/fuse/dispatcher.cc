@@ -20,7 +20,6 @@
 #include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
-#include "mount/fuse/returns.h"
 #include "mount/fuse/set_ids.h"
 #include "mount/outputs/output_guard.h"
 #include "protocol/saving.h"
@@ -186,28 +185,6 @@ void fence_draft(Tree& tree, const Request& request, const InodeRef& inode) {
   tree.locks.fence_draft(*inode, request.thread());
 }
 
-std::shared_ptr<void> note_locked(Tree& /*tree*/, const auto& /*other*/) { return nullptr; }
-std::shared_ptr<void> note_locked(Tree& tree, const Place& place) {
-  return std::shared_ptr<void>(new auto(tree.kernel_cache.lock_held(place.parent)));
-}
-
-bool may_change_unsettled(Tree& /*tree*/, const auto& /*other*/) { return true; }
-bool may_change_unsettled(Tree& tree, const Place& place) { return tree.linux_names.may_change(place); }
-bool may_change_unsettled(Tree& tree, const InodeRef& inode) {
-  return !inode->directory && tree.linux_names.may_change({inode->parent, inode->entry.name});
-}
-
-// A change of other names than Linux keeps goes ahead, as far as the job's gate.
-Result<void> settle_names(Tree& tree, const auto&... arguments) {
-  if (tree.linux_names.is_settled() || (may_change_unsettled(tree, arguments) && ...)) return {};
-  const std::vector<std::shared_ptr<void>> locked = {note_locked(tree, arguments)...};
-  return tree.linux_names.settle();
-}
-
-bool is_from_returner(fuse_req_t raw) {
-  return dispatcher(raw).tree.linux_names.is_returner(fuse_req_ctx(raw)->pid);
-}
-
 Result<void> check_overlap(Tree& /*tree*/, const auto& /*other*/) { return {}; }
 Result<void> check_overlap(Tree& tree, const Place& place) {
   return tree.overlap.is_passage(place.parent) ? tree.overlap.refuse(place) : Result<void>();
@@ -226,7 +203,6 @@ void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... argument
     Result<void> within;
     std::ignore = ((within = check_overlap(tree, rest)) && ...);
     if (!within) return within;
-    WICK_TRY(settle_names(tree, rest...));
     const auto open = tree.open_changes.begin();
     const Finally fence([&] { (fence_draft(tree, request, rest), ...); });
     const auto attempt = [&]() -> Result<void> {
@@ -378,14 +354,6 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
 }
 
 void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
-  if (is_from_returner(raw)) {
-    Dispatcher& owner = dispatcher(raw);
-    Request request(owner.tree.loop, owner.tree.processes, raw);
-    const uint64_t handle = new_handle(owner.tree.inodes, request.thread());
-    const auto listing = std::make_shared<ReturnListing>(inode_at(raw, id));
-    if (request.answer_with(fuse_open_out{.fh = handle})) owner.listings[handle] = listing;
-    return;
-  }
   const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request,
                                                const InodeRef& inode) -> Result<void> {
     if (WICK_TRY(has_lost_sealed_path(tree, inode)) && !tree.retries.is_retry(request, inode.get()))
@@ -438,8 +406,7 @@ LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
 }
 
 void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
-  const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-    WICK_TRY(tree.linux_names.settle());
+  const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) {
     return tree.locks.set(request, inode, call);
   };
   start(raw, set, inode_at(raw, id));
@@ -452,7 +419,6 @@ Result<void> confirm_locks(Tree& tree, Request& request, const InodeRef& file) {
 Result<void> lock_folder(Tree& tree, Request& request, const InodeRef& folder, LockCall call) {
   const std::string success(sizeof(fuse_ioctl_out), '\0');
   call.success = success;
-  WICK_TRY(tree.linux_names.settle());
   WICK_TRY(tree.locks.set(request, folder, call));
   request.answer(success);
   return {};
@@ -479,11 +445,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
     if (dispatcher(raw).tree.kernel_turns.takes_lookup(raw, parent, name)) return;
-    const auto take_back = [](Tree& tree, Request& request, const InodeRef& folder, const std::string& name) {
-      return answer_returner(tree, request, *folder, name) ? Result<void>()
-                                                           : lookup(tree, request, folder, name);
-    };
-    if (is_from_returner(raw)) return start(raw, take_back, inode_at(raw, parent), std::string(name));
     start_on_path(raw, lookup, inode_at(raw, parent), std::string(name));
   };
   on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
@@ -491,7 +452,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     fuse_reply_none(raw);
   };
   on.getattr = [](fuse_req_t raw, Id id, fuse_file_info* file) {
-    if (is_from_returner(raw)) return static_cast<void>(fuse_reply_err(raw, ESTALE));
     const auto describe = [by_handle = file != nullptr,
                            writes = file != nullptr && access_of(file) != Access::read](
                               Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
@@ -543,7 +503,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request,
                                                         const Place& place) -> Result<void> {
       const auto lock = tree.kernel_cache.lock_held(place.parent);
-      WICK_TRY(settle_names(tree, inode));
       return make_link(tree, request, inode, place);
     };
     start_change(raw, link, changing_place(raw, parent, name));

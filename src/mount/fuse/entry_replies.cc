@@ -26,8 +26,8 @@ uint64_t EntryReplies::attributes_timeout(const Inode& inode) const {
   return may_change_unseen ? 0 : kUnchangingFor / 1s;
 }
 
-fuse_entry_out EntryReplies::describe(const InodeRef& inode, bool is_kept) {
-  const uint64_t timeout = is_kept ? kUnchangingFor / 1s : 0;
+fuse_entry_out EntryReplies::describe(const InodeRef& inode, bool is_final) {
+  const uint64_t timeout = is_final ? kUnchangingFor / 1s : 0;
   if (!inode) return {.entry_valid = timeout};
   inodes_.remember(inode);
   kernel_cache_.limit_inodes(most_inodes_);
@@ -37,8 +37,8 @@ fuse_entry_out EntryReplies::describe(const InodeRef& inode, bool is_kept) {
           .attr = attributes_of(inodes_, *inode)};
 }
 
-bool EntryReplies::answer(Request& request, const InodeRef& inode, bool is_kept) {
-  const fuse_entry_out out = describe(inode, is_kept);
+bool EntryReplies::answer(Request& request, const InodeRef& inode, bool is_final) {
+  const fuse_entry_out out = describe(inode, is_final);
   const bool taken = request.answer_with(out);
   if (!taken) inodes_.forget(out.nodeid, 1);
   return taken;

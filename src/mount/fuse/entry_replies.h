@@ -1,5 +1,5 @@
-// What Linux is told about a name. It must ask again for each use, unless the name is *kept*: see sealed.h
-// and freshness/linux_names.h.
+// What Linux is told about a name. It must ask again for each use, unless the answer is *final*: see
+// sealed.h.
 //
 // Every reply that gives Linux a name goes through here, so each is counted as a lookup of its inode.
 #pragma once
@@ -17,9 +17,9 @@ class EntryReplies {
 
   // The inode is null for an absent name. The reply must follow without blocking. If Linux does not take it,
   // `forget` the inode.
-  fuse_entry_out describe(const InodeRef& inode, bool is_kept = false);
+  fuse_entry_out describe(const InodeRef& inode, bool is_final = false);
   // Does all of that, and says whether Linux took it.
-  bool answer(Request& request, const InodeRef& inode, bool is_kept = false);
+  bool answer(Request& request, const InodeRef& inode, bool is_final = false);
   // How many seconds Linux may keep the inode's attributes.
   uint64_t attributes_timeout(const Inode& inode) const;
 

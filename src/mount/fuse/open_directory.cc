@@ -16,10 +16,10 @@ size_t ListingReply::record_size(std::string_view name, bool plus) {
 }
 
 void ListingReply::add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next,
-                       bool is_kept) {
+                       bool is_final) {
   char* record = bytes_.data() + std::exchange(used_, used_ + record_size(entry.name, plus_));
   if (inode) {
-    new (record) fuse_entry_out(tree_.replies.describe(inode, is_kept));
+    new (record) fuse_entry_out(tree_.replies.describe(inode, is_final));
     given_.push_back(inode->id);
   }
   if (plus_) record += sizeof(fuse_entry_out);

@@ -26,7 +26,7 @@ class ListingReply {
   static size_t record_size(std::string_view name, bool plus);
   bool has_room_for(std::string_view name) const { return used_ + record_size(name, plus_) <= bytes_.size(); }
   // `inode` may be null. `next` is the offset from which Linux goes on after this entry.
-  void add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next, bool is_kept = false);
+  void add(const Entry& entry, uint64_t number, const InodeRef& inode, uint64_t next, bool is_final = false);
   void send();
 
  private:

@@ -33,9 +33,7 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
   for (const InodeRef& file : answers) {
     // Finding a name can block, and the ones before it may have changed meanwhile.
     if (file->parent != directory_ || file->superseded || !reply.has_room_for(file->entry.name)) continue;
-    const Place place = {directory_, file->entry.name};
-    reply.add(file->entry, file->number, file, next,
-              may_search && (is_final || tree.linux_names.lets_keep(request.thread(), place, file)));
+    reply.add(file->entry, file->number, file, next, may_search && is_final);
   }
   tree.loop.counter("mount_prefilled_names_total") += std::ssize(answers);
   reply.send();

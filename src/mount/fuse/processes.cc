@@ -34,7 +34,6 @@ class StatColumns {
   // This is also 0 if Linux hides the process's exit code from the mount.
   int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
   Duration run_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * (at(14) + at(15)); }
-  Duration user_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * at(14); }
   Duration start_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * at(22); }
 
  private:
@@ -144,33 +143,6 @@ ThreadState Processes::state_of(pid_t thread) const {
   if (status.empty()) return errno == ENOENT || errno == ESRCH ? ThreadState::at_rest : ThreadState::runnable;
   if (status.contains("\nState:\tR")) return ThreadState::runnable;
   return status.contains("\nState:\tD") ? ThreadState::blocked : ThreadState::at_rest;
-}
-
-// Linux shows where a thread sleeps only once it has left its core, and only to those who may inspect it.
-// Applying an answer may block for memory, so a blocked thread counts only where it is known to wait for a
-// folder's lock or for a child.
-bool Processes::sleeps_between_answers(pid_t thread) const {
-  static constexpr std::array kPlaces = {"filename_",      "lookup_slow", "path_openat",  "open_last_lookups",
-                                         "walk_component", "iterate_dir", "unlinkat",     "rmdir",
-                                         "rename",         "dirop",       "kernel_clone", "vfork"};
-  const std::string place = folder_->read(thread, "wchan");
-  if (std::ranges::any_of(kPlaces, [&](const char* each) { return place.contains(each); })) return true;
-  const bool has_left_core =
-      place != "0" || !folder_->may_inspect(thread) || is_exiting(folder_->read(thread, "status"));
-  return has_left_core && state_of(thread) == ThreadState::at_rest;
-}
-
-std::optional<Processes::Work> Processes::work_of(pid_t thread) const {
-  const auto texts = std::make_shared<std::pair<std::string, std::string>>();
-  const auto look = [=, proc = folder_] {
-    *texts = {proc->read(thread, fmt::format("task/{}/stat", thread)),
-              proc->read(thread, fmt::format("task/{}/io", thread))};
-  };
-  if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || texts->first.empty())
-    return std::nullopt;
-  // The later lines count the disk's traffic, which a wait for memory can cause too.
-  const auto& [stat, io] = *texts;
-  return Work{StatColumns(stat).user_time(), io.substr(0, io.find("read_bytes"))};
 }
 
 std::optional<Duration> Processes::run_time(pid_t thread) const {

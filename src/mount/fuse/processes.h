@@ -49,16 +49,8 @@ class Processes final : public ProcessFacts {
   // programs count on that.
   bool told_to_end(pid_t thread) const;
   ThreadState state_of(pid_t thread) const;
-  // Whether it is gone, or asleep at a place that it cannot have reached without applying its last answer.
-  bool sleeps_between_answers(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.
   std::optional<Duration> run_time(pid_t thread) const;
-  struct Work {
-    Duration user_time;
-    std::string reads_and_writes;  // It changes with each that ends. Empty if Linux hides it.
-  };
-  // What the thread has done that is no part of applying an answer, unless that cannot be read now. Blocks.
-  std::optional<Work> work_of(pid_t thread) const;
 
   LinuxLoop& loop() const { return loop_; }
   // Shared with searches that run on threads of their own.

@@ -86,9 +86,7 @@ Result<void> note_lookup(Tree& tree, const Place& place, const Inode* found) {
   WICK_TRY(tree.outputs.recognise(place));
   if (!tree.outputs.covers(place)) return {};
   for (const std::string& path : WICK_TRY(tree.outputs.spellings_of(place.path()))) {
-    if (!tree.outputs.add(path)) continue;
-    tree.outputs.keep_from(tree.index);
-    WICK_TRY(tree.linux_names.settle());
+    if (tree.outputs.add(path)) tree.outputs.keep_from(tree.index);
   }
   return {};
 }

@@ -1,6 +1,5 @@
 #include "servers/process/process.h"
 
-#include "client/leases/kept_names.h"
 #include "client/leases/passes.h"
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
@@ -21,10 +20,6 @@ constexpr size_t kMostUntakenOutput = 2 * kMostOutputAtOnce;
 // Output passes the gate when somebody asks for it, or when there is this much, so printing causes few pings.
 constexpr size_t kHeldOutputWorthReleasing = 256 << 10;
 constexpr Duration kPatienceWithGate = 250ms;
-// Output ends the keeping of names, and a program that prints as it starts has most of its files still to
-// open.
-constexpr Duration kQuietStart = 200ms;
-constexpr size_t kMostSignalsRepeated = 64;
 constexpr Duration kPatienceWithReader = 1min;
 constexpr size_t kOutputsCheckedAtOnce = 16;
 constexpr Duration kPatienceWithOutputs = 10min;
@@ -36,17 +31,15 @@ constexpr Duration kLookupPause = 100ms;
 }  // namespace
 
 Process::Process(Session& session, Sandboxes& sandboxes, Order order)
-    : loop_(session.loop()),
-      sandboxes_(&sandboxes),
-      order_(std::move(order)),
-      client_{session, order_.login} {
+    : loop_(session.loop()), order_(std::move(order)), client_{session, order_.login} {
   auto sandbox = sandboxes.make_sandbox(order_.network);
   if (!sandbox) {
     end(make_ending(Ending::NOT_STARTED, sandbox.error().message));
     return;
   }
   sandbox_ = std::move(*sandbox);
-  pass_first_input_on(!order_.input_open);
+  threads_.spawn(
+      [this] { std::ignore = pass_input_on(0, std::exchange(order_.input, {}), !order_.input_open); });
   threads_.spawn([this] { live(); });
 }
 
@@ -76,10 +69,7 @@ void Process::release_output() {
   if (held_output() == 0) return;
   const uint64_t out_end = out_.end_of_held();
   const uint64_t err_end = err_.end_of_held();
-  const std::shared_ptr<OutputGate> gate = gate_;
-  const Result<void> passed = gate->pass(loop_.now() + kPatienceWithGate);
-  if (gate != gate_) return;
-  if (passed) {
+  if (gate_->pass(loop_.now() + kPatienceWithGate)) {
     out_.release_until(out_end);
     err_.release_until(err_end);
     output_grew_.notify_all();
@@ -103,8 +93,6 @@ Result<proto::Output> Process::read_output(const proto::OutputRequest& request, 
   output_grew_.wait_for(
       [&] { return ending_ || held_output() > 0 || has_more(request.out_offset(), request.err_offset()); },
       deadline);
-  if (gate_ && gate_->may_run_again())
-    exited_.wait_for([this] { return !running_; }, std::min(deadline, born_ + kQuietStart));
   release_output();
   proto::Output output;
   *output.mutable_out() = WICK_TRY(out_.from(request.out_offset(), kMostOutputAtOnce, whole));
@@ -134,36 +122,16 @@ void Process::give_up_reader() {
 // A writer that has given up must not leave its bytes here, or each of its repeats would add a copy.
 Result<void> Process::write_input(uint64_t offset, std::string_view data, bool last, Instant deadline) {
   input_heard_ = loop_.now();
-  if (data.empty() && !last) return {};
   Result<void> written = fail(Code::timeout, "the process is not reading its input");
   Threads writer(loop_);
-  writer.spawn([&] {
-    // Only the input that came with the order could be given again.
-    if (offset + data.size() > order_.input.size()) std::ignore = await_last_run(kNever);
-    const Semaphore::Held turn = input_turn_.acquire();
-    written = pass_input_on(offset, data, last);
-  });
+  writer.spawn([&] { written = pass_input_on(offset, data, last); });
   writer.join(deadline);
   return written;
 }
 
-void Process::pass_first_input_on(bool last) {
-  threads_.spawn([this, last, input = order_.input, turn = input_turn_.try_acquire()] {
-    std::ignore = pass_input_on(0, input, last);
-  });
-}
-
-Result<void> Process::await_last_run(Instant deadline) {
-  const std::shared_ptr<OutputGate> gate = gate_;
-  replaced_.wait_for([this] { return has_started_ || ending_; }, deadline);
-  if (!gate || !gate->may_run_again() || gate->pass_but_for_clock(deadline)) return {};
-  if (replaced_.wait_for([&] { return gate_ != gate || ending_; }, deadline)) return {};
-  return fail(Code::timeout, "the process has not read its input yet");
-}
-
-// The caller has the input's turn.
 Result<void> Process::pass_input_on(uint64_t offset, std::string_view data, bool last) {
   if (data.empty() && !last) return {};
+  const Semaphore::Held turn = input_turn_.acquire();
   const std::shared_ptr<Sandbox> sandbox = sandbox_;
   if (!sandbox) return {};
   if (offset > input_taken_) return fail(Code::invalid, "the input has a gap: send it in order");
@@ -176,7 +144,6 @@ Result<void> Process::pass_input_on(uint64_t offset, std::string_view data, bool
 
 // Linux does not tell a pipe's writer when the pipe becomes empty.
 Result<void> Process::wait_until_read(uint64_t size, Instant deadline) {
-  WICK_TRY(await_last_run(deadline));
   for (const Instant began = loop_.now(); !ending_ && sandbox_->input_read() < size;) {
     if (loop_.now() >= deadline) return fail(Code::timeout, "the process has not read its input yet");
     wait(loop_.now() + std::clamp<Duration>((loop_.now() - began) / 8, 1ms, 100ms));
@@ -187,15 +154,13 @@ Result<void> Process::wait_until_read(uint64_t size, Instant deadline) {
 }
 
 void Process::signal(int number) {
-  if (ending_) return;
-  if (signals_.size() < kMostSignalsRepeated) signals_.push_back(number);
-  sandbox_->signal(number);
+  if (!ending_) sandbox_->signal(number);
 }
 
 void Process::set_paused(bool paused, uint64_t turn) {
   if (ending_ || turn <= last_turn_ || turn > turns_) return;
   last_turn_ = turn;
-  sandbox_->set_paused(paused_ = paused);
+  sandbox_->set_paused(paused);
 }
 
 void Process::hold_callers(Instant deadline, const std::set<uint64_t>& spared) const {
@@ -242,7 +207,7 @@ void Process::kill(Ending::Cause cause, std::string reason) {
 }
 
 void Process::kill_at(Instant time) {
-  if (!ending_) sandbox_->kill_at(kill_at_ = time);
+  if (!ending_) sandbox_->kill_at(time);
 }
 
 uint64_t Process::present_era() const { return client_.session.locator().known()->era(); }
@@ -259,16 +224,13 @@ void Process::live() {
     if (stop.leased)
       kill(Ending::LOST, "its processor was paused with its clock stopped, so it may have read stale names");
   });
-  running_ = has_started_ = true;
-  replaced_.notify_all();
+  running_ = true;
+  gate_->start();
   Threads early_pass(loop_);
-  Ending ending = run(born_, early_pass);
-  if (gate_->may_run_again() && !killed_ && !terminated_) {
-    early_pass.cancel();
-    const Result<void> replaced = replace_sandbox();
-    ending =
-        replaced ? run(loop_.now(), early_pass) : make_ending(Ending::NOT_STARTED, replaced.error().message);
-  }
+  sandbox_->on_emptied = [&] {
+    early_pass.spawn([this] { std::ignore = gate_->pass_for_good(loop_.now() + kLookupTimeout); });
+  };
+  Ending ending = run();
   out_.close();
   err_.close();
   running_ = false;
@@ -294,30 +256,6 @@ void Process::live() {
   loop_.yield();  // Yielding lets the result be sent first.
   sandbox_.reset();
   order_ = {};
-}
-
-Result<void> Process::replace_sandbox() {
-  // The old gate is shut, so this only lets the first run's drafts and claims go.
-  sandbox_->kill();
-  sandbox_->settle([](const HeldOutputs&, const HasLookedAt&) { return false; });
-  std::shared_ptr<Sandbox> fresh = WICK_TRY(sandboxes_->make_sandbox(order_.network));
-  ++loop_.counter("processes_run_again_total");
-  // A write to the old sandbox ends by itself.
-  while (!input_turn_.try_acquire()) loop_.sleep_for(1ms);
-  sandbox_ = std::move(fresh);
-  gate_ = client_.login.gate = std::make_shared<OutputGate>(client_.session, OutputGate::Run::second);
-  out_.drop_held();
-  err_.drop_held();
-  input_taken_ = 0;
-  pass_first_input_on(std::exchange(input_ended_, false));
-  replaced_.notify_all();
-  if (killed_) sandbox_->kill();
-  sandbox_->kill_at(kill_at_);
-  for (const int number : signals_) sandbox_->signal(number);
-  if (paused_) sandbox_->set_paused(true);
-  sandbox_->prepare(order_.plan, client_);
-  if (terminated_) kill(terminated_->cause(), terminated_->reason());
-  return {};
 }
 
 // A directory that has been revoked can still be entered, and then only looks empty. If the servers are
@@ -373,27 +311,7 @@ void Process::await_last_pass() {
   err_.drop_held();
 }
 
-// Returns once the kept names are settled too, unless the command has been killed.
-Ending Process::run(Instant began, Threads& early_pass) {
-  gate_->start();
-  const std::shared_ptr<KeptNames> names = gate_->kept_names();
-  Threads watcher(loop_);
-  watcher.spawn([&] {
-    if (names) names->wait_until_settled();
-    if (names && names->is_stale()) sandbox_->kill();
-  });
-  sandbox_->on_emptied = [this, names, &early_pass] {
-    if (names) names->note_returned();
-    early_pass.spawn([this] { std::ignore = gate_->pass_for_good(loop_.now() + kLookupTimeout); });
-  };
-  Ending ending = run_command(began);
-  if (!names) return ending;
-  names->note_returned();
-  while (!killed_ && !names->is_stale() && !names->settle(loop_.now() + kLookupPause)) continue;
-  return ending;
-}
-
-Ending Process::run_command(Instant began) {
+Ending Process::run() {
   const uint64_t started = age_in_microseconds();
   Timer time_limit(loop_, [&] {
     // What it has left behind has the grace period in any case.
@@ -401,7 +319,7 @@ Ending Process::run_command(Instant began) {
     terminate(Ending::TIME_LIMIT,
               fmt::format("it ran past its time limit of {:g} s", order_.time_limit / 1.0s));
   });
-  if (order_.time_limit > 0s) time_limit.start(began + order_.time_limit);
+  if (order_.time_limit > 0s) time_limit.start(born_ + order_.time_limit);
   // A command whose input has gone silent is killed. Ending its input instead would make a part of it pass
   // for the whole.
   Timer input_watch(loop_, [&] {
@@ -528,7 +446,6 @@ void Process::end(Ending ending) {
   *ending.mutable_err() = err_.summary();
   ending_ = std::move(ending);
   ended_.notify_all();
-  replaced_.notify_all();
   output_grew_.notify_all();
 }
 

@@ -1,6 +1,4 @@
 // A process object: one run of a command, from its start until its files are settled and checked.
-//
-// If its `KeptNames` turn out to be stale, nothing has left it yet, and it starts again in a fresh sandbox.
 #pragma once
 
 #include <memory>
@@ -70,17 +68,11 @@ class Process {
  private:
   void live();
   uint64_t present_era() const;
-  void pass_first_input_on(bool last);
   Result<void> pass_input_on(uint64_t offset, std::string_view data, bool last);
-  // Blocks until the command will not be run again.
-  Result<void> await_last_run(Instant deadline);
-  // Gives a fresh sandbox all that the last one was told.
-  Result<void> replace_sandbox();
   void wait_out_grace();
   void give_up_reader();
   void end(proto::Ending ending);
-  proto::Ending run(Instant began, Threads& early_pass);
-  proto::Ending run_command(Instant began);
+  proto::Ending run();
   void await_last_pass();
   size_t held_output() const { return out_.held() + err_.held(); }
   void pace_output(bool taken);
@@ -98,7 +90,6 @@ class Process {
   uint64_t age_in_microseconds() const;
 
   Loop& loop_;
-  Sandboxes* sandboxes_ = nullptr;
   Order order_;
   Client client_;
   std::shared_ptr<OutputGate> gate_ = order_.login.gate;
@@ -108,16 +99,12 @@ class Process {
   OutputLog out_{order_.whole_output};
   OutputLog err_{order_.whole_output};
   Instant input_heard_ = born_;
-  Instant kill_at_ = kNever;
-  std::vector<int> signals_;  // Those that a second run must get too.
   std::optional<uint64_t> era_;
   uint64_t input_taken_ = 0;
   uint64_t turns_ = 0;
   uint64_t last_turn_ = 0;
   bool input_ended_ = false;
-  bool paused_ = false;
   bool may_start_ = false;
-  bool has_started_ = false;
   bool running_ = false;
   bool in_doubt_ = false;
   std::optional<proto::Ending> terminated_;
@@ -127,7 +114,6 @@ class Process {
   bool publishes_outputs_ = false;
   std::optional<proto::Ending> ending_;
   Signal started_{loop_};
-  Signal replaced_{loop_};  // Also at the start and the end.
   Signal exited_{loop_};
   Signal output_grew_{loop_};
   Signal output_taken_{loop_};

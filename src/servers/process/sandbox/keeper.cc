@@ -30,7 +30,6 @@
 #include "servers/process/sandbox/licence_relay.h"
 #include "servers/process/sandbox/licensing.h"
 #include "servers/process/sandbox/memory_meter.h"
-#include "servers/process/sandbox/name_returner.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
 #include "servers/process/sandbox/raw_locks.h"
@@ -154,30 +153,26 @@ class Keeper {
     const Descriptor turns = WICK_TRY(start_turn_helper([](const TurnOrder& order) {
       make_turn_call(order, AT_FDCWD, fmt::format("/wick/{}", order.path.data()).c_str());
     }));
-    DescriptorPair returners = WICK_TRY(make_note_sockets());
-    returners_ = std::move(returners[1]);
     const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_RDONLY | O_DIRECTORY));
     return send_note(
         socket_,
         {Note::Kind::ready, static_cast<int32_t>(shared_.outside().uid), shared_.outside().gid,
          shared_.edition},
-        {fuse.get(), lister.get(), turns.get(), returners[0].get(), proc.get(), plan_.get(), gate.get(),
-         input[1].get(), input[0].get(), outputs_[0].get(), outputs_[1].get(), empty_network.get()});
+        {fuse.get(), lister.get(), turns.get(), proc.get(), plan_.get(), gate.get(), input[1].get(),
+         input[0].get(), outputs_[0].get(), outputs_[1].get(), empty_network.get()});
   }
 
   // Returns once every process has gone.
   Result<void> watch() {
     while (!reap()) {
-      std::array<pollfd, 5> sources{{{socket_, POLLIN},
+      std::array<pollfd, 4> sources{{{socket_, POLLIN},
                                      {child_signals_.get(), POLLIN},
                                      {last_moment_.get(), POLLIN},
-                                     {raw_locks_.get(), POLLIN},
-                                     {takes_returns_ ? returners_.get() : -1, POLLIN}}};
+                                     {raw_locks_.get(), POLLIN}}};
       const int usual = meter_ || status_ ? kMeterMilliseconds : -1;
       const int pause = leftovers_ ? static_cast<int>(leftovers_->pause().count()) : usual;
       poll(sources.data(), sources.size(), meter_ ? std::min(pause, usual) : pause);
       if ((sources[3].revents & POLLIN) != 0) judge_raw_lock(raw_locks_.get());
-      if (sources[4].revents != 0 && !start_returning_names(returners_.get())) takes_returns_ = false;
       if (sources[0].revents != 0) {
         const std::optional<Received> order = receive_note(socket_);
         if (!order) _exit(0);
@@ -378,8 +373,6 @@ class Keeper {
   Descriptor command_socket_;
   Descriptor child_signals_;
   Descriptor raw_locks_;
-  Descriptor returners_;  // It stays open for the threads that answer on it.
-  bool takes_returns_ = true;
   Descriptor last_moment_;  // A timer.
   pid_t command_ = 0;
   std::optional<int> status_;

@@ -277,10 +277,10 @@ class LinuxSandbox final : public Sandbox {
     if (input_closed_) close_input();
     if (killed_) return {};
 
-    mount_ = WICK_TRY(context_.mounts(
-        client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
-                 static_cast<uint32_t>(ready.note.value), ready.note.gid, descriptors_[kLister].release(),
-                 descriptors_[kTurns].release(), descriptors_[kReturners].release()}));
+    mount_ =
+        WICK_TRY(context_.mounts(client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
+                                          static_cast<uint32_t>(ready.note.value), ready.note.gid,
+                                          descriptors_[kLister].release(), descriptors_[kTurns].release()}));
     plan.set_index_file(mount_.prepare(plan));
     return {};
   }

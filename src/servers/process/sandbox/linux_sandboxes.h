@@ -28,9 +28,8 @@ struct FuseConnection {
   int proc_descriptor;
   uint32_t uid;
   uint32_t gid;
-  int lister_descriptor;  // The mount takes these three over.
+  int lister_descriptor;  // The mount takes these two over.
   int turns_descriptor;
-  int returners_descriptor;
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;

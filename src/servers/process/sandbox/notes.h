@@ -64,7 +64,6 @@ enum ReadyDescriptor : uint8_t {
   kFuse,
   kLister,
   kTurns,
-  kReturners,
   kProc,
   kPlan,
   kGate,
