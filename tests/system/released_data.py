@@ -90,6 +90,27 @@ def fill_through_mounts(cluster: Cluster, w: wick.Connection) -> None:
     assert w.read("/mounted/output") == b"old\n", failed
 
 
+def fill_snapshots_and_grants(cluster: Cluster, w: wick.Connection, top: str) -> dict[str, str]:
+    """852477c7 was the first to have these."""
+    for folder in ("shared", "revoked"):
+        w.mkdir(f"{top}/{folder}", parents=True)
+        w.save(f"{top}/{folder}/file", b"then")
+    w.save(f"{top}/gone", b"gone")
+    w.create_snapshot(top, "removed")
+    w.create_snapshot(top, "then")
+    w.remove_snapshot(top, "removed")
+    w.save(f"{top}/shared/file", b"now")
+    w.unlink(f"{top}/gone")
+    w.forget(f"{top}/gone")
+    noted = {folder: str(w.lookup(f"{w.restrict(f'{top}/{folder}', 'rw')}/file").capability)
+             for folder in ("shared", "revoked")}
+    w.revoke(f"{top}/revoked")
+    with contextlib.closing(Mount(cluster, "w0")) as mount:
+        shell("""exec 3>> log && for line in 1 2 3; do echo $line >&3 && sync log; done
+                 echo new > draft && mv draft shared/moved && chmod 600 shared/moved""", mount.path / top[1:])
+    return noted
+
+
 def fill_the_tables(cluster: Cluster, w: wick.Connection) -> None:
     """After this, what came before is in the stores' tables."""
     w.mkdir("/churn")
@@ -125,15 +146,18 @@ def write_archive(commit: str, ending: str) -> None:
     w = wick.connect(cluster.dir)
     made = {"/tables": fill(cluster, w, "/tables")}
     fill_through_mounts(cluster, w)
+    noted = {"/tables/kept": fill_snapshots_and_grants(cluster, w, "/tables/kept")}
     fill_the_tables(cluster, w)
     made["/log"] = fill(cluster, w, "/log")
+    noted["/log/kept"] = fill_snapshots_and_grants(cluster, w, "/log/kept")
 
     # The first job holds the only slot until its second attempt, so the other stays queued.
     running = w.submit(["sh", "-c", "[ $WICK_ATTEMPT -gt 1 ] || sleep 600; echo ran"], retries=1)
     eventually(lambda: running.status().state == "running")
     queued = w.submit(["echo", "{frame}"], frames="1-4")
     w.mkdir("/reserving")
-    expected = {"made": made, "running": str(running.capability), "queued": str(queued.capability)}
+    expected = {"made": made, "noted": noted,
+                "running": str(running.capability), "queued": str(queued.capability)}
     mount = Mount(cluster, "w0")
     reserved = os.open(mount.path / "reserving/name", os.O_CREAT | os.O_EXCL | os.O_WRONLY)
     (cluster.dir / "expected.json").write_text(json.dumps({**expected, "tree": describe_tree(w)}))
@@ -153,6 +177,7 @@ def write_uneven_archive(commit: str) -> None:
     w = wick.connect(cluster.dir)
     fill(cluster, w, "/log")
     fill_through_mounts(cluster, w)
+    fill_snapshots_and_grants(cluster, w, "/log/kept")
     for path in ("/log/0", "/log/0/replaced"):
         cluster.run("cap", "revoke", path)
     cluster.run("fault", "kill", "s0")

@@ -11,7 +11,7 @@ from typing import Any
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
 from mounts import Mount, shell
-from released_data import RELEASED, SIZES, content, describe_tree
+from released_data import RELEASED, SIZES, content, describe_tree, fill_snapshots_and_grants
 from third_copies import await_third_copies
 
 import wick
@@ -91,10 +91,21 @@ class Released(ClusterTest):
         cluster.run(*task, "echo new > output")
         cluster.run(*task, "cat output")
 
+    def check_snapshots_and_grants(self, w: wick.Connection, top: str, noted: dict[str, str]) -> None:
+        self.assertEqual([snapshot.name for snapshot in w.snapshots(top)], ["then"])
+        self.assertEqual(w.read(f"{top}/.snapshots/then/shared/file"), b"then")
+        self.assertRaises(wick.Error, w.read, noted["revoked"])
+        self.assertEqual(w.read(noted["shared"]), b"now")
+        w.revoke(f"{top}/shared")
+        self.assertRaises(wick.Error, w.read, noted["shared"])
+        w.roll_back(top, "then")
+        self.assertEqual([entry.name for entry in w.list(top)], ["gone", "revoked", "shared"])
+        self.assertEqual([w.read(f"{top}/{name}") for name in ("gone", "shared/file")], [b"gone", b"then"])
+
     def check_cautions(self, cluster: Cluster, name: str) -> None:
         said = cluster.text("status", "--wait", "--timeout", 120)
         warned = re.findall(r"^warning: (\w+): its data is from 0.3.0 or earlier", said, re.MULTILINE)
-        self.assertEqual(warned, [] if name.startswith("81d967d6") else ["s0", "s1", "s2"])
+        self.assertEqual(warned, [] if name.startswith(("81d967d6", "852477c7")) else ["s0", "s1", "s2"])
 
         def has_newest_protocol() -> bool:
             status = cluster.json("status")
@@ -116,6 +127,8 @@ class Released(ClusterTest):
             self.check_jobs_and_history(w, top, made)
         if "/mounted" in expected["tree"]:
             self.check_what_mounts_stored(cluster)
+        for top, noted in expected.get("noted", {}).items():
+            self.check_snapshots_and_grants(w, top, noted)
 
         cluster.run("server", "groups", 14)
         # Files must stay for their other names, and a blank server must get all of it from the others.
@@ -199,6 +212,10 @@ class Released(ClusterTest):
                 w.link(f"/again-{number}", w.lookup(path).capability)
             elif kind == "directory" and "/sealed" not in path and "/shared" not in path:
                 w.symlink(f"{path}/again", "nowhere")
+        for path, (kind, *_) in describe_tree(w, "/log").items():
+            if kind == "file" and "/sealed" not in path:
+                w.rename(path, f"{path}-again")
+        w.forget("/log", recursive=True)
         cluster.run("user", "renew", "log")
         cluster.run("down")
         cluster.run("up")
@@ -227,23 +244,41 @@ class Released(ClusterTest):
     def test_81d967d6_after_a_clean_stop(self) -> None:
         self.check_opens_whole("81d967d6-stopped")
 
-    def test_snapshots_wait_for_the_upgrade_and_then_keep_old_entries(self) -> None:
+    def test_snapshots_keep_entries_from_before_there_were_any(self) -> None:
         cluster = self.unpack("81d967d6-stopped")
-        # The protocol is raised only once every server has been heard.
-        cluster.run("recover", "s0", "s1", "--yes", "--timeout", "2m")
-        self.assertIn("finish the upgrade", cluster.error("snapshot", "create", "/users", "early"))
-        self.assertIn("finish the upgrade", cluster.error("changes", "/users"))
-        self.assertIn("there is no", cluster.error("ls", "/users/.snapshots"))
-        cluster.run("export", "/mounted")
         cluster.run("up")
         self.check_cautions(cluster, "81d967d6")
-        eventually(lambda: cluster.run("snapshot", "create", "/mounted", "old", status=None).returncode == 0)
+        cluster.run("snapshot", "create", "/mounted", "old")
         log = cluster.text("cat", "/mounted/log")
         cluster.run("mv", "/mounted/log", "/moved")
         self.assertEqual(cluster.text("cat", "/mounted/.snapshots/old/log"), log)
 
     def test_81d967d6_after_a_kill(self) -> None:
         self.check_opens_whole("81d967d6-killed")
+
+    def test_852477c7_after_a_clean_stop(self) -> None:
+        self.check_opens_whole("852477c7-stopped")
+
+    def test_852477c7_after_a_kill(self) -> None:
+        self.check_opens_whole("852477c7-killed")
+
+    def test_until_the_protocol_rises_the_old_features_work_and_the_new_ones_wait(self) -> None:
+        cluster = self.unpack("852477c7-stopped")
+        # The protocol is raised only once every server has been heard.
+        cluster.run("recover", "s0", "s1", "--yes", "--timeout", "2m")
+        for command in (["changes", "/users"], ["show", "create", "moth"], ["quota", "/users", "1G"],
+                        ["backup", "create", cluster.scratch / "backup"]):
+            self.assertIn("finish the upgrade", cluster.error(*command))
+        cluster.run("node", "start", "w0", "p0")
+        w = wick.connect(cluster.dir)
+        self.check_snapshots_and_grants(w, "/new", fill_snapshots_and_grants(cluster, w, "/new"))
+        w.rename("/new/shared", "/log/0/shared")
+        w.destroy(w.create(b"bare"))
+        self.assertEqual(cluster.text("run", "--cwd", "/log/0/shared", "--", "cat", "file"), "then")
+        self.assertEqual(cluster.json("status")["protocol"], 6)
+
+    def test_852477c7_with_a_log_that_only_one_server_had_applied(self) -> None:
+        self.check_those_that_replay_agree("852477c7-uneven")
 
     def test_632b966_with_a_log_that_only_one_server_had_applied(self) -> None:
         self.check_those_that_replay_agree("632b966-uneven")
