@@ -10,15 +10,9 @@
 #include "client/names/name_calls.h"
 #include "client/names/tree_walk.h"
 #include "protocol/space.wick.h"
-#include "wick/quotas.h"
 
 namespace wick::cli {
 namespace {
-
-// A larger tree is not walked, since the servers have its totals.
-constexpr uint64_t kMostFilesWalked = 5000;
-constexpr uint64_t kMostFoldersWalked = 200;
-constexpr size_t kFoldersAtOnce = 32;
 
 struct Usage {
   uint64_t bytes = 0;
@@ -32,18 +26,13 @@ using Account = std::function<Usage&(const std::string& name)>;
 // Counts each file once, however many names it has, and follows no link to a directory.
 class Meter {
  public:
-  Meter(const Client& client, bool history) : client_(client), walk_(client), history_(history) {}
-
-  // The folders in the top then count by their totals, which have a file once for each name.
-  void use_totals() { uses_totals_ = true; }
-  bool is_exact() const { return !uses_totals_; }
+  explicit Meter(const Client& client) : client_(client), walk_(client) {}
 
   Result<void> add_entries(const Branch& parent, std::span<const Entry> entries, const Account& account) {
     for (const Entry& entry : entries) {
       Usage& usage = account(entry.name);
       if (entry.kind == EntryKind::file) add_file(entry.capability.object, entry.size, usage);
     }
-    if (uses_totals_) return add_totals(entries, account, false);
     return descend(parent, entries, account,
                    [&](const Branch& child, const Account& of_child) { return add_tree(child, of_child); });
   }
@@ -56,7 +45,6 @@ class Meter {
   // Call these last, so that a file which still has a name does not count as history.
   Result<void> add_history(const Branch& branch, const Account& account) {
     WICK_TRY(add_kept(branch, {}, account));
-    if (uses_totals_) return {};
     return walk_.each_page(branch.directory(), [&](std::span<const Entry> page) {
       return descend(branch, page, account, [&](const Branch& child, const Account& of_child) {
         return add_history(child, of_child);
@@ -83,7 +71,6 @@ class Meter {
         tree.capability = WICK_TRY(Capability::from_wire(kept.directory()));
         if (!seen_.insert(tree.capability.object).second) trees.pop_back();
       }
-      if (uses_totals_) WICK_TRY(add_totals(std::exchange(trees, {}), account, true));
       WICK_TRY(descend(branch, trees, account, [&](const Branch& child, const Account& of_child) {
         return add_removed(child, of_child);
       }));
@@ -100,26 +87,6 @@ class Meter {
     usage.bytes += size;
     ++usage.files;
     return true;
-  }
-
-  Result<void> add_totals(std::span<const Entry> entries, const Account& account, bool if_removed) {
-    return parallel_for(client_.session.loop(), entries.size(), kFoldersAtOnce,
-                        [&](size_t index) -> Result<void> {
-                          const Entry& entry = entries[index];
-                          if (!entry.home) return {};
-                          const Result<TreeSpace> space = Quotas(client_).space({entry.capability});
-                          if (!space && space.error().code == Code::not_found) return {};
-                          if (!space) return progress_.pass_over(entry.name, fail(space.error()));
-                          if (!space->totals)
-                            return fail(Code::unavailable, "the servers are still counting; try --exact");
-                          if (space->is_removed != if_removed) return {};
-                          const TreeTotals& totals = *space->totals;
-                          Usage& usage = account(entry.name);
-                          usage.bytes += totals.bytes + (history_ ? totals.kept_bytes : 0);
-                          usage.files += totals.files + (history_ ? totals.kept_files : 0);
-                          usage.history_bytes += totals.kept_bytes;
-                          return {};
-                        });
   }
 
   Result<void> add_removed(const Branch& branch, const Account& account) {
@@ -153,13 +120,11 @@ class Meter {
 
   const Client& client_;
   TreeWalk walk_;
-  bool history_;
-  bool uses_totals_ = false;
   std::unordered_set<uint64_t> seen_;
   TreeProgress progress_{print_error};
 };
 
-Result<void> print_usage(const Command& command, const Usages& usages, bool history, bool is_exact) {
+Result<void> print_usage(const Command& command, const Usages& usages, bool history) {
   std::vector<std::pair<std::string, Usage>> parts(usages.begin(), usages.end());
   std::ranges::stable_sort(parts, std::greater(), [](const auto& part) { return part.second.bytes; });
   const auto json_of = [&](const Usage& usage) {
@@ -176,7 +141,6 @@ Result<void> print_usage(const Command& command, const Usages& usages, bool hist
   }
   Json all = json_of(total);
   all["entries"] = entries;
-  if (!is_exact) all["exact"] = false;
   if (command.json()) return print_json(all);
   parts.emplace_back("total", total);
   for (const auto& [name, usage] : parts) {
@@ -188,16 +152,10 @@ Result<void> print_usage(const Command& command, const Usages& usages, bool hist
   return {};
 }
 
-Result<void> measure(const Client& client, Meter& meter, const Target& target, bool history, bool exact,
-                     Usages& usages) {
+Result<void> measure(const Client& client, Meter& meter, const Target& target, bool history, Usages& usages) {
   const Account account = [&](const std::string& name) -> Usage& { return usages[name]; };
   const Result<Entry> top = Names(client).lookup(target);
   if (top && top->kind == EntryKind::directory) {
-    const std::optional<TreeTotals> totals =
-        exact ? std::nullopt : WICK_TRY(Quotas(client).space({top->capability})).totals;
-    if (totals && (totals->files + (history ? totals->kept_files : 0) > kMostFilesWalked ||
-                   totals->folders > kMostFoldersWalked))
-      meter.use_totals();
     WICK_TRY(meter.add_tree(Branch(top->capability), account));
     return history ? meter.add_history(Branch(top->capability), account) : Result<void>();
   }
@@ -218,14 +176,12 @@ Result<void> du_command(Command& command) {
   command.argument("TARGET", text, "the directory or file (default: /, or in a mount the present folder)");
   bool history = false;
   command.flag("--history", history, "count replaced and removed files too");
-  bool exact = false;
-  command.flag("--exact", exact, "walk even a large tree, and count each file once");
   command.parse();
   const auto body = [&](Client& client, Names& /*names*/, const Target& target) -> Result<void> {
-    Meter meter(client, history);
+    Meter meter(client);
     Usages usages;
-    WICK_TRY(measure(client, meter, target, history, exact, usages));
-    WICK_TRY(print_usage(command, usages, history, meter.is_exact()));
+    WICK_TRY(measure(client, meter, target, history, usages));
+    WICK_TRY(print_usage(command, usages, history));
     if (!meter.is_whole()) command.exit_with(kExitError);
     return {};
   };

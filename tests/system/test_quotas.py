@@ -88,17 +88,14 @@ class Quotas(ClusterTest):
             self.assertNotIn(b"will be in `wick history`", done.stderr)
         self.cluster.run("run", "--cwd", f"{self.tree}/shot", "sh", "-ec", "cksum big; rm big")
 
-    def test_du_reads_the_totals_of_a_large_tree(self) -> None:
+    def test_du_counts_a_file_once_in_a_large_tree_too(self) -> None:
+        file = self.system.save(f"{self.tree}/f", bytes(7)).capability
         for number in range(210):
             self.system.mkdir(f"{self.tree}/shot/{number}")
-            self.system.save(f"{self.tree}/shot/{number}/f", bytes(number))
-        self.system.mkdir(f"{self.tree}/gone")
-        for name in ("gone/f", "shot/0/f", "top", "top"):
-            self.system.save(f"{self.tree}/{name}", bytes(7))
-        self.system.remove_tree(f"{self.tree}/gone")
-        for options in ([], ["--history"]):
-            walked = self.cluster.json("du", "--exact", *options, self.tree)
-            eventually(lambda: self.cluster.json("du", *options, self.tree) == {**walked, "exact": False})
+            self.system.link(f"{self.tree}/shot/{number}/f", file)
+        eventually(lambda: self.system.space(self.tree).files == 211)
+        usage = self.cluster.json("du", self.tree)
+        self.assertEqual((usage["files"], usage["bytes"]), (1, 7))
 
     def test_no_tree_is_restored_to_a_time_whose_history_has_expired(self) -> None:
         self.system.save(f"{self.tree}/shot/f", b"old")
