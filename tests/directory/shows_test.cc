@@ -61,6 +61,24 @@ TEST(Shows, EachRoleHasOnlyItsOwnPowers) {
   });
 }
 
+TEST(Shows, AProcessorOfTheLastReleaseLosesAShowWithItsMember) {
+  in_studio([](Studio& studio, NameSpace&, NameSpace&) {
+    SimCluster& cluster = studio.cluster;
+    const Capability pass =
+        must(must(Admin::of(cluster.client())).add_account("p", {ObjectKind::pool_pass})).at(0);
+    const auto session =
+        Session::open(must(Kernel::open(cluster.loop(), {}, {.versions = VersionRange{5, 6}})),
+                      cluster.address(), {.pass = pass});
+    const Client client{*session, {studio.artist.home, pass}};
+    Names names(client);
+    const Capability shown = must(names.lookup({studio.artist.home, {"shows", "s"}})).capability;
+    EXPECT_EQ(outcome(names.list_page(shown, "")), "done");
+    must(studio.shows.revoke("s", "art"));
+    EXPECT_EQ(outcome(names.list_page(shown, "")), "bad_capability");
+    session->leave();
+  });
+}
+
 TEST(Shows, AnArtistLinksNothingInThatTheyCouldDestroy) {
   in_studio([](Studio& studio, NameSpace& artist, NameSpace&) {
     const Capability own = must(artist.write(artist.at("/own"), "mine")).capability;

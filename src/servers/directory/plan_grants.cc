@@ -54,7 +54,7 @@ Result<Plan> Planner::finish() {
   for (stored::Step& step : plan_.steps) heed_guards(names_, call_.capability, step);
   const GrantId own = call_.capability.grant;
   const Viewer viewer(names_, call_);
-  if (own == GrantId::none && viewer.kind() != Viewer::Kind::processor) return std::move(plan_);
+  if (own == GrantId::none && viewer.kind() == Viewer::Kind::desk) return std::move(plan_);
   for (stored::Step& step : plan_.steps) {
     if (step.grant() == 0) step.set_grant(std::to_underlying(own));
     if (!step.has_shown_rights()) continue;

@@ -1,5 +1,6 @@
 #include "servers/directory/viewer.h"
 
+#include "protocol/gates.h"
 #include "servers/common/callers.h"
 #include "servers/directory/reading.h"
 
@@ -18,7 +19,8 @@ proto::Derivation derivation_of(GrantId of_directory, const stored::Entry& entry
 
 Viewer::Kind kind_of_caller(const Call& call) {
   const bool is_processor = call.pass && wick::kind_of(call.pass->object) == ObjectKind::pool_pass;
-  return is_processor ? Viewer::Kind::processor : Viewer::Kind::desk;
+  if (!is_processor) return Viewer::Kind::desk;
+  return is_open(Gate::shows, call.version) ? Viewer::Kind::processor : Viewer::Kind::old_processor;
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ Viewer::Viewer(NameGroup& names, const Call& call) : names_(names), kind_(kind_o
 
 // A job's root has lost its login's grant, but what the job finds behind a link must still end with that.
 std::optional<GrantId> Viewer::evident(const Capability& directory, const stored::Entry& entry) const {
-  if (kind_ == Kind::processor && entry.grant() == 0 && is_link_to_directory(entry)) return std::nullopt;
+  if (kind_ != Kind::desk && entry.grant() == 0 && is_link_to_directory(entry)) return std::nullopt;
   return evident_grant(directory.grant, entry);
 }
 

@@ -18,7 +18,8 @@ Result<GrantId> grant_through(NameGroup& names, GrantId of_directory, const stor
 // read should then give `busy`.
 class Viewer {
  public:
-  enum class Kind : uint8_t { desk, processor };
+  // A processor of 0.5.0 does not check memberships, so it is shown each member's own grant.
+  enum class Kind : uint8_t { desk, processor, old_processor };
 
   Viewer(NameGroup& names, const Call& call);
 
