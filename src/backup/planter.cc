@@ -6,6 +6,7 @@
 #include "backup/drafts.h"
 #include "client/files/content.h"
 #include "client/names/tree_progress.h"
+#include "platform/name_hash.h"
 #include "protocol/space.wick.h"
 #include "wick/snapshots.h"
 
@@ -19,10 +20,6 @@ constexpr size_t kBatchSize = 64;
 constexpr uint64_t kLargestBatched = 64 << 10;
 constexpr size_t kBatchesOfADirectory = 16;
 constexpr size_t kCallsAtOnce = 32;
-
-uint64_t mix(uint64_t number, std::string_view bytes) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), number);
-}
 
 // A guarded name is in a guarded directory, and a home in a reserved one is reserved.
 Name::Guard guard_in(const Planter::Bed& bed, const Name& name) {
@@ -160,7 +157,7 @@ Result<void> Planter::for_directories(Batch names, const std::function<Result<vo
 Result<void> Planter::survey(const Bed& bed, Batch names) {
   for (const Name& name : names) {
     if (name.kind() != Name::FILE) continue;
-    const uint64_t hash = mix(bed.old_object, name.name());
+    const uint64_t hash = hash_of_name(bed.old_object, name.name());
     if (const Known* known = known_.find(name.object()); known == nullptr || hash < known->first_name)
       WICK_TRY(known_.put(name.object(), {hash, 0}));
   }
@@ -172,7 +169,7 @@ Result<void> Planter::survey(const Bed& bed, Batch names) {
 
 bool Planter::is_first_name(const Bed& bed, const Name& file) {
   const Known* known = known_.find(file.object());
-  return known != nullptr && known->first_name == mix(bed.old_object, file.name());
+  return known != nullptr && known->first_name == hash_of_name(bed.old_object, file.name());
 }
 
 Result<Planter::PresentNames> Planter::read_present(const Bed& bed, Batch names) {

@@ -67,6 +67,16 @@ class SealedTrees(MountTest):
         for _ in range(2):
             self.assertEqual(self.job(f"cd kit; {SURVEY}").stdout, inside)
 
+    def test_its_files_have_inode_numbers_of_their_own(self):
+        names = [f"{folder}/{file:03}" for folder in range(30) for file in range(10)]
+        local = self.cluster.scratch / "tiles"
+        for name in names:
+            (local / name).parent.mkdir(parents=True, exist_ok=True)
+            (local / name).write_text(name)
+        self.cluster.run("put", "-r", local, f"{self.name}/tiles")
+        self.seal("tiles", "sealed")
+        self.assertEqual(len({(self.a / "sealed" / name).stat().st_ino for name in names}), len(names))
+
     def test_walks_that_stay_on_one_file_system_enter_it(self):
         (self.a / "shot").mkdir()
         self.seal("d/lib", "shot/lib")

@@ -1,10 +1,9 @@
 #include "mount/files/inodes.h"
 
-#include <xxhash.h>
-
 #include <ranges>
 
 #include "mount/files/writing.h"
+#include "platform/name_hash.h"
 #include "protocol/show_names.h"
 
 namespace wick::mount {
@@ -314,7 +313,7 @@ uint64_t Inodes::serial_of(const Inode& parent, const Entry& entry) {
   if (entry.kind == EntryKind::directory) {
     number = entry.capability.object;
   } else if (entry.sealed || number == 0) {
-    number = XXH3_64bits_withSeed(entry.name.data(), entry.name.size(), parent.entry.capability.object);
+    number = hash_of_name(parent.entry.capability.object, entry.name);
   }
   return number & INT64_MAX;
 }

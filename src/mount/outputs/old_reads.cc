@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 #include <syslog.h>
-#include <xxhash.h>
 
 #include "mount/fuse/detached.h"
 #include "mount/tree.h"
+#include "platform/name_hash.h"
 
 namespace wick::mount {
 namespace {
@@ -13,9 +13,7 @@ namespace {
 constexpr Duration kMemory = 10min;
 constexpr size_t kMostNewer = 1 << 18;
 
-uint64_t digest_of(const Place& place) {
-  return XXH3_64bits_withSeed(place.name.data(), place.name.size(), directory_of(place).object);
-}
+uint64_t digest_of(const Place& place) { return hash_of_name(directory_of(place).object, place.name); }
 
 }  // namespace
 
