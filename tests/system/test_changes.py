@@ -29,6 +29,25 @@ class Changes(ClusterTest):
         return [(each["action"], each["path"].removeprefix(self.top), each["user"])
                 for each in self.cluster.json("changes", *words)]
 
+    def test_a_folder_that_is_made_again_ends_a_follower_and_is_listed_with_the_earlier_one(self):
+        folder = f"{self.top}/renders"
+        self.w.mkdir(folder)
+        self.w.save(f"{folder}/old", b"")
+        with self.cluster.start("changes", "-f", "--since", "1h", folder, text=True,
+                                stdout=subprocess.PIPE, stderr=subprocess.PIPE) as follower:
+            try:
+                self.assertIn("/old", follower.stdout.readline())
+                self.w.remove_tree(folder)
+                self.w.mkdir(folder)
+                self.w.save(f"{folder}/new", b"")
+                heard, said = follower.communicate(timeout=60)
+            finally:
+                follower.kill()
+        self.assertIn("removed", heard)
+        self.assertIn("another folder", said)
+        self.assertEqual([line[:2] for line in self.lines(folder) if line[1] != "/renders"],
+                         [("saved", "/renders/old"), ("removed", "/renders/old"), ("saved", "/renders/new")])
+
     def test_it_says_who_did_each_thing(self):
         self.ada.mkdir(f"{self.own}/shot")
         self.ada.save(f"{self.own}/shot/scene", b"first")

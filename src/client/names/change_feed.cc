@@ -10,6 +10,7 @@
 #include "client/names/snapshot_calls.h"
 #include "client/names/tree_progress.h"
 #include "protocol/changes.wick.h"
+#include "protocol/outage.h"
 
 namespace wick {
 namespace {
@@ -43,13 +44,24 @@ Result<ChangeFeed> ChangeFeed::open(const Client& client, const Target& target, 
   feed.path_ = std::move(path);
   Names names(client);
   const Result<Entry> entry = names.lookup(target);
-  if (!entry && (entry.error().code != Code::not_found ||
-                 names.history(target, HistoryScope::all).value_or(std::vector<PastEntry>()).empty()))
-    return fail(entry.error());
-  const bool is_directory = entry && entry->kind == EntryKind::directory;
+  if (!entry && entry.error().code != Code::not_found) return fail(entry.error());
+  const Result<std::vector<PastEntry>> history =
+      target.names.empty() ? std::vector<PastEntry>() : names.history(target, HistoryScope::all);
+  if (!history && is_outage(history.error())) return fail(history.error());
+  if (!entry && (!history || history->empty())) return fail(entry.error());
+  // A folder that has been made again is read from its parent, which has the earlier one.
+  const auto is_earlier_folder = [&](const PastEntry& past) {
+    return past.removed && past.entry.home && past.entry.capability.object != entry->capability.object;
+  };
+  const bool is_directory = entry && entry->kind == EntryKind::directory &&
+                            !(history && entry->home && std::ranges::any_of(*history, is_earlier_folder));
   const Capability top =
       is_directory ? entry->capability : WICK_TRY(name_calls::resolve_parent(client, target));
-  if (!is_directory) feed.only_name_ = target.names.back();
+  feed.way_to_top_ = target;
+  if (!is_directory) {
+    feed.only_name_ = target.names.back();
+    feed.way_to_top_.names.pop_back();
+  }
   feed.top_ = top.object;
   feed.directories_[top.object].capability = top;
   feed.stale_.insert(top.object);
@@ -253,6 +265,8 @@ std::vector<Change> ChangeFeed::take_found() {
 }
 
 Result<std::vector<Change>> ChangeFeed::next(const Client& client) {
+  const Result<Entry> at_path = Names(client).lookup(way_to_top_);
+  if (!at_path && is_outage(at_path.error())) return fail(at_path.error());
   // A directory may have moved from a part that was still to be read into one that had been.
   for (int round = 0; round == 0 || (round < kMostRounds && (has_new_ || (round == 1 && !failed_.empty())));
        ++round) {
@@ -266,6 +280,8 @@ Result<std::vector<Change>> ChangeFeed::next(const Client& client) {
       omissions.push_back(fmt::format("{} is left out: {}", path_of(object), error.message));
   }
   std::vector<Change> changes = take_found();
+  if (changes.empty() && at_path && at_path->capability.object != top_)
+    return fail(Code::incomplete, "the path leads to another folder now; list the tree again");
   for (const uint64_t object : std::exchange(left_earlier_, std::exchange(left_, {}))) {
     const auto found = directories_.find(object);
     if (found != directories_.end() && found->second.homes.empty() && !left_earlier_.contains(object))

@@ -37,7 +37,8 @@ class ChangeFeed {
                                  std::optional<Duration> ago);
 
   // Oldest first: all that were acknowledged before the call, and that no earlier one gave. After an outage
-  // it can be called again. `incomplete` if changes may have expired unread.
+  // it can be called again. `incomplete` if changes may have expired unread, or if the path has come to lead
+  // to another folder.
   Result<std::vector<Change>> next(const Client& client);
 
   // For directories that it cannot read, and the like. The caller takes them out.
@@ -76,6 +77,7 @@ class ChangeFeed {
   std::vector<Change> take_found();
 
   uint64_t top_ = 0;
+  Target way_to_top_;
   std::string path_;
   std::optional<std::string> only_name_;
   int64_t since_ = 0;  // By the top's group's clock, when it was opened.

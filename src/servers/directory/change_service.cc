@@ -36,7 +36,8 @@ class PageReader {
     directory_ = WICK_TRY(open_even_if_removed(view_, names_, call_.capability));
     if (!directory_.held().empty()) return held_up();
     const stored::DirectoryCounters counters = counters_as_of(view_, names_.loop().wall_time());
-    page_.set_whole_since(std::max(counters.kinds_since(), directory_.swept_through()));
+    kinds_since_ = counters.kinds_since();
+    page_.set_whole_since(std::max(kinds_since_, directory_.swept_through()));
     page_.set_whole_after(directory_.swept_version());
     page_.set_through(request_.next().empty() ? counters.last_version() : request_.through());
     scan(key::kEntries, [&](std::string_view key, std::string_view value) {
@@ -83,8 +84,10 @@ class PageReader {
   void add_beginning(std::string_view name, const stored::Entry& entry) {
     if (entry.amended()) return;
     const bool has_moved = entry.has_moved_by();
-    add(has_moved ? Change::MOVED_IN : Change::MADE, name, entry, entry.version(), entry.changed(),
-        has_moved ? entry.moved_by() : entry.by());
+    Change* change = add(has_moved ? Change::MOVED_IN : Change::MADE, name, entry, entry.version(),
+                         entry.changed(), has_moved ? entry.moved_by() : entry.by());
+    // Before format 6, it may have been somebody else's move or new mode.
+    if (change != nullptr && entry.changed() < kinds_since_) change->clear_by();
   }
 
   proto::ChangesPage::Home& add_home(std::string_view name, const stored::Entry& entry, bool may_be_entered) {
@@ -123,6 +126,7 @@ class PageReader {
   Viewer viewer_{names_, call_};
   stored::Directory directory_;
   proto::ChangesPage page_;
+  int64_t kinds_since_ = 0;
   int keys_ = 0;
   bool has_grants_ = true;
 };
