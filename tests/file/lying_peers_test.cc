@@ -72,7 +72,7 @@ class LyingPeers : public testing::TestWithParam<std::tuple<uint64_t, Lie>> {
       }
     });
     // The holders are told by then.
-    cluster_.loop().sleep_for(300ms);
+    cluster_.loop().sleep_for(110ms);
     return slowest;
   }
 

@@ -28,7 +28,7 @@ class TilesFromPeers : public testing::TestWithParam<uint64_t> {
       }
     });
     // The holders are told by then.
-    cluster_.loop().sleep_for(300ms);
+    cluster_.loop().sleep_for(110ms);
   }
 
   files::OpenFile file() const { return must(files::OpenFile::from(saved_.file)); }

@@ -41,7 +41,9 @@ def snapshots(log: Recorder, writer: Python, reader: Python) -> Steps:
         (changing := threading.Thread(target=keep_changing)).start()
         try:
             earliest = done[0]
+            event["is_taking"] = True
             reader.create_snapshot(folder, "then")
+            event["is_taking"] = False
             latest = done[0] + 1
         finally:
             is_taken.set()
@@ -69,5 +71,5 @@ def snapshots(log: Recorder, writer: Python, reader: Python) -> Steps:
         with log.call("snapshot") as event:
             take_one(folder := f"/{uuid.uuid4().hex}", event)
         with log.call("tidy"):
-            tidy(folder, may_come_late=event["outcome"] == "unknown")
+            tidy(folder, may_come_late=event["outcome"] == "unknown" and event.get("is_taking", False))
         yield 60
