@@ -76,6 +76,18 @@ class Absence : public testing::Test {
     for (added_ += count; count > 0; --count) must(client.add(kGroup, kChangeBytes));
   }
 
+  void leave_an_eighth_free(ServerId server) {
+    constexpr uint64_t kCapacity = 128 << 20;
+    sim::Machine& machine = rig_.machine(server);
+    machine.set_disk_capacity(kCapacity);
+    machine.start([&disk = machine.disk()] {
+      const auto file = must(disk.open_file("filler"));
+      const std::array piece{Bytes(std::string(1 << 20, 'f'))};
+      while (must(disk.space("replica")).free > kCapacity / 8) must(file->write(file->size(), piece, true));
+    });
+    rig_.loop().sleep_for(5s);
+  }
+
   // It is the preferred leader, so in the end it serves what it has.
   void expect_all_served(Rig::Client& client, ServerId away) {
     ASSERT_TRUE(rig_.await_settled());
@@ -138,6 +150,31 @@ TEST_F(Absence, ALongOneEndsInASnapshotAndTheNextDoesNot) {
     expect_all_served(client, away);
     EXPECT_EQ(rig_.total("snapshots_installed"), 1);
     EXPECT_EQ(rig_.total("logs_replayed"), 1);
+  });
+}
+
+TEST_F(Absence, AnArchiveIsGivenUpBeforeTheDiskRunsOut) {
+  rig_.run(3, [&](Rig::Client& client) {
+    const ServerId away = rig_.leader(kGroup);
+    rig_.kill(away);
+    add(client, 200);
+    EXPECT_EQ(rig_.total("archives_given_up"), 0);
+    leave_an_eighth_free(rig_.leader(kGroup));
+    EXPECT_OK(rig_.node(rig_.leader(kGroup)).replicas->group(kGroup).require_room());
+    EXPECT_EQ(rig_.total("archives_given_up"), 1);
+  });
+}
+
+TEST_F(Absence, AServerWithLittleRoomCopiesTheStateAndNotTheLog) {
+  rig_.run(3, [&](Rig::Client& client) {
+    const ServerId away = rig_.leader(kGroup);
+    add(client, 200);
+    leave_an_eighth_free(away);
+    rig_.kill(away);
+    add(client, 200);
+    rig_.start(away);
+    expect_all_served(client, away);
+    EXPECT_EQ(rig_.total("logs_replayed"), 0);
   });
 }
 

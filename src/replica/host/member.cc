@@ -129,7 +129,7 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
                     snapshots_.copying(), host_.unheard.count(now, host_.placement, host_.peers)});
   if (disk_.stalled() && raft_.role() != Raft::Role::leader) server_.release_callers();
   raft_.tick(now);
-  if (disk_full) archive_.give_up();
+  if (disk_full || host_.reserve.spare_bytes() == 0) archive_.give_up();
   retention_.trim(applied(), now);
   advance();
 }

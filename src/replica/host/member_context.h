@@ -10,6 +10,7 @@
 #include "replica/host/placement.h"
 #include "replica/host/replicas.h"
 #include "replica/host/unheard.h"
+#include "replica/storage/reserve.h"
 #include "replica/storage/shared_store.h"
 
 namespace wick::replica {
@@ -21,6 +22,7 @@ struct MemberContext {
   ServerId self;
   ReplicaLimits limits;
   SharedStore& store;
+  const Reserve& reserve;
   Peers& peers;
   Timer& pump;       // Started when a group may have something to send or save.
   Semaphore copies;  // Limits how many snapshots are copied at one time.

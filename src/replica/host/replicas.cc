@@ -69,7 +69,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
                std::bind_front(&ServerReplicas::on_era_entered, this)}),
         pump_(loop_, [this] { pump(); }),
         clock_(loop_, [this] { on_clock(); }),
-        host_{kernel, loop_, keys, self, limits, store_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
+        host_{kernel, loop_,    keys,   self,  limits,
+              store_, reserve_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
         threads_(loop_) {}
   ~ServerReplicas() override { stop(); }
 

@@ -62,7 +62,10 @@ Result<void> SnapshotFetcher::catch_up(ServerId source) {
   const auto is_needless = [&, before = raft_.commit()] {
     return raft_.snapshot_source() == 0 && raft_.commit() > before;
   };
-  if (!state_.blank()) {
+  // The missed log is copied whole before it is applied, and may be far larger than the state.
+  constexpr uint64_t kGroupsAtOnce = 4;
+  if (!state_.blank() &&
+      context_.reserve.spare_bytes() / kGroupsAtOnce >= context_.limits.archived_log_bytes) {
     const Result<void> replayed = replay(source, is_needless);
     if (replayed || replayed.error().code != Code::not_found) return replayed;
   }

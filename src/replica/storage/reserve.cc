@@ -33,6 +33,7 @@ Result<void> Reserve::top_up() {
     const uint64_t wanted = std::min(kMostReserved, space.total / 16);
     DiskFile& zeros = *WICK_TRY(file());
     running_out_ = zeros.size() + space.free < wanted * 9 / 8;
+    spare_bytes_ = space.free - std::min(space.free, 4 * wanted);
     // What was given back is not taken again until removals have made room.
     if (zeros.size() >= wanted || space.free > 16 * wanted || space.free < wanted) return {};
     const std::array piece{Bytes(std::string(std::min(kStep, wanted - zeros.size()), '\0'))};

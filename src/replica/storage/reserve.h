@@ -22,6 +22,8 @@ class Reserve {
   void wait_out(const Error& error);
   // Whether what is left should go only to removals.
   bool running_out() const { return running_out_; }
+  // What may go to things that only save time. It ends well before `running_out`, since erasing is slow.
+  uint64_t spare_bytes() const { return spare_bytes_; }
   // The error that is being waited out, or nothing.
   std::string trouble() const { return loop_.now() < failing_until_ ? last_error_.message : ""; }
   // Whether that error is only a lack of space, so that what the disk holds can still be read.
@@ -37,6 +39,7 @@ class Reserve {
   Semaphore busy_;
   std::unique_ptr<DiskFile> file_;
   bool running_out_ = false;
+  uint64_t spare_bytes_ = UINT64_MAX;
   Instant next_complaint_{};
   Error last_error_{Code::io};
   Instant failing_until_ = Instant::min();
