@@ -95,6 +95,32 @@ TEST(Raft, AMemberThatLacksACommittedEntryCannotWin) {
   }
 }
 
+TEST(Raft, ALeaderWhoseAnswersComeTooLateForALeaseMakesWay) {
+  for (const Duration delay : {220ms, 300ms, 440ms}) {
+    Scenario group(3);
+    group.delay(1, delay);
+    group.run(2s);
+    const ServerId successor = group.leader();
+    ASSERT_GT(successor, 1);
+    group.run(10s);
+    EXPECT_EQ(group.leader(), successor);
+  }
+}
+
+TEST(Raft, AnElectionWaitsForTheDiskThatItNeeds) {
+  Scenario group(3);
+  group.stop(2);
+  group.disk(1).stalled = true;
+  group[1].hand_over(3, {}, group.now());
+  group.settle();
+  const uint64_t term = group[3].term();
+  group.run(10s);
+  group.disk(1).stalled = false;
+  group.run(kHeartbeat);
+  EXPECT_EQ(group.leader(), 3);
+  EXPECT_EQ(group[3].term(), term);
+}
+
 TEST(Raft, AHandOverNeedsNoWait) {
   Scenario group(3);
   group[1].hand_over(3, 1s, group.now());

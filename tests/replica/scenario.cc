@@ -62,7 +62,13 @@ bool Scenario::serve(ServerId server) {
     raft.restore({0, 1}, founders_, {}, members_[source]->term(), now_);
   }
   const std::vector<Outgoing> messages = intercept(server);
-  deliver(server, messages);
+  for (const Outgoing& message : messages) {
+    if (delays_.contains(message.to)) {
+      delayed_.emplace(now_ + delays_.at(message.to), std::pair(server, message));
+    } else {
+      deliver(server, {message});
+    }
+  }
   return !messages.empty();
 }
 
@@ -77,6 +83,10 @@ void Scenario::run(Duration time) {
   for (const Instant end = now_ + time; now_ < end;) {
     settle();
     now_ += 1ms;
+    while (!delayed_.empty() && delayed_.begin()->first <= now_) {
+      const auto [from, message] = delayed_.extract(delayed_.begin()).mapped();
+      deliver(from, {message});
+    }
     for (auto& [server, raft] : members_) {
       if (!raft) continue;
       if (now_.time_since_epoch() % kHeartbeat == Duration()) raft->tick(now_);

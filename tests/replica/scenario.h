@@ -33,6 +33,9 @@ class Scenario {
   // Messages pass only within a side. With no sides, everywhere.
   void connect(std::vector<Side> sides = {}) { sides_ = std::move(sides); }
 
+  // What is sent to this server from now on arrives so much later.
+  void delay(ServerId server, Duration time) { delays_[server] = time; }
+
   // Saves and delivers until nothing is left to do, with the clock stopped.
   void settle();
   void run(Duration time);
@@ -56,6 +59,8 @@ class Scenario {
   std::map<ServerId, std::optional<Raft>> members_;
   std::map<ServerId, Disk> disks_;
   std::vector<Side> sides_;
+  std::map<ServerId, Duration> delays_;
+  std::multimap<Instant, std::pair<ServerId, replica::Outgoing>> delayed_;  // With their senders.
   Instant now_ = Instant() + 1h;
   uint64_t starts_ = 0;
 };

@@ -252,6 +252,48 @@ TEST(Leaders, StayPutWhenEveryDiskIsSlow) {
   });
 }
 
+void keep_disk_slow(Rig& rig, ServerId server, Duration sync) {
+  for (;; rig.loop().sleep_for(sync + 100us)) rig.machine(server).stall_disk(sync);
+}
+
+void expect_steady_service(Rig& rig, Rig::Client& client) {
+  const int64_t elections = rig.total("elections");
+  longest_wait(rig, client, [&] { rig.loop().sleep_for(1min); });
+  EXPECT_EQ(rig.total("elections"), elections) << rig.describe();
+}
+
+TEST(Leaders, ASlowDiskAndAStoppedServerLeaveAMajorityThatServes) {
+  for (const Duration sync : {400ms, 800ms, 2500ms}) {
+    Rig rig;
+    rig.run(3, [&](Rig::Client& client) {
+      Threads staller(rig.loop());
+      staller.spawn([&] { keep_disk_slow(rig, 1, sync); });
+      rig.loop().sleep_for(10s);
+      rig.kill(2);
+      rig.loop().sleep_for(1s + 4 * sync);
+      expect_steady_service(rig, client);
+    });
+  }
+}
+
+TEST(Leaders, SettleAfterARestartOnSlowDisks) {
+  for (const Duration sync : {300ms, 400ms, 1000ms}) {
+    for (const ServerId servers : {3, 5}) {
+      Rig rig;
+      rig.run(servers, [&](Rig::Client& client) {
+        Threads stallers(rig.loop());
+        for (ServerId server = 1; server <= servers; ++server) {
+          stallers.spawn([&, server] { keep_disk_slow(rig, server, sync + 7ms * server); });
+          rig.kill(server);
+        }
+        for (ServerId server = 1; server <= servers; ++server) rig.start(server);
+        rig.loop().sleep_for(20 * sync);
+        expect_steady_service(rig, client);
+      });
+    }
+  }
+}
+
 TEST(Leaders, AreElectedAndRecoverOverLongLinks) {
   Rig rig;
   rig.world().network().delay = 50ms;

@@ -66,7 +66,7 @@ void Governor::govern() {
     // Leaders call each other, so behind a cut link one fails its callers although it has a majority.
     const bool better_linked = successor != 0 && unheard_by(successor) < unheard_by(host_.self);
     const bool preferred = successor != 0 && !wanted.empty() && successor == wanted.front() &&
-                           unheard_by(successor) <= unheard_by(host_.self);
+                           unheard_by(successor) <= unheard_by(host_.self) && !is_election_slow(successor);
     const bool better = unwanted || preferred || better_linked;
     preferred_well_since = better ? std::min(preferred_well_since, now) : kNever;
     Duration probation = unwanted || preferred ? kProbation : kLinkProbation;
@@ -88,6 +88,17 @@ uint32_t Governor::unheard_by(ServerId server) const {
                               : raft_.followers().at(server).health.unheard;
 }
 
+// Its callers would wait for two slow syncs, and somebody else might win.
+bool Governor::is_election_slow(ServerId successor) const {
+  const auto is_quick = [&](ServerId voter) {
+    if (voter == host_.self) return !disk_.slow(host_.loop.now());
+    const Raft::Follower& follower = raft_.followers().at(voter);
+    return !follower.health.slow && responsive(follower, host_.loop.now());
+  };
+  const auto& voters = raft_.log().members().voters();
+  return !is_quick(successor) || 2 * std::ranges::count_if(voters, is_quick) <= voters.size();
+}
+
 // Of the responsive voters that hear the most servers, the one that comes first in the placement; or 0.
 ServerId Governor::best_successor() const {
   const std::vector<ServerId>& wanted = host_.placement[group_];
@@ -101,6 +112,8 @@ ServerId Governor::best_successor() const {
     if (disk_.stalled() && follower.health.slow) continue;
     if (!close || !among(raft_.log().members().voters(), server) || !responsive(follower, host_.loop.now()))
       continue;
+    // Over so slow a link it could hold no lease.
+    if (host_.loop.now() >= follower.confirmed + kLease) continue;
     if (best == 0 || rank(server) < rank(best)) best = server;
   }
   return best;

@@ -34,6 +34,7 @@ class Governor {
  private:
   void govern();
   ServerId best_successor() const;
+  bool is_election_slow(ServerId successor) const;
   uint32_t unheard_by(ServerId server) const;
   void hand_over_unnoticed(ServerId successor);
   void hand_over(ServerId successor);

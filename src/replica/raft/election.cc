@@ -1,5 +1,9 @@
 // Elections. A member first holds a trial, which changes no term, so one that is cut off or slow disturbs
 // nobody. While a member's promise to a leader lasts it ignores candidates, which makes the lease safe.
+//
+// No timer ends an election that is only waiting for disks. A member that is saving its vote takes no part in
+// a trial, and a candidate still counts late votes while it holds one. So another election begins only once a
+// majority has had its say in this one.
 #include <utility>
 
 #include "replica/raft/raft.h"
@@ -49,22 +53,33 @@ Instant Raft::election_due() const {
 
 void Raft::check_election(Instant now) {
   if (now < election_due()) return;
-  if (health_.stalled || !among(log_.members().voters(), self_) || given_up(self_)) return follow(term_, now);
+  if (!among(log_.members().voters(), self_) || given_up(self_)) return follow(term_, now);
+  if (is_saving_vote() || (health_.stalled && role_ == Role::candidate))
+    return postpone_election(now + kHeartbeat);
+  if (health_.stalled) return follow(term_, now);
   campaign(Role::trial_candidate, now);
+}
+
+// The vote, or the request for votes, leaves only once the term has been saved.
+void Raft::time_election_from_save(Instant now) {
+  if (std::exchange(was_saving_vote_, is_saving_vote()) && !was_saving_vote_)
+    election_due_ = std::max(election_due_, now + kElectionTime);
 }
 
 void Raft::campaign(Role role, Instant now, bool handed_over) {
   const bool trial = role == Role::trial_candidate;
-  follow(trial ? term_ : term_ + kLeastTermStep + random_(), now);
-  role_ = role;
-  handed_over_ = handed_over;
-  votes_ = {self_};
+  if (!trial || role_ != Role::candidate) {
+    follow(trial ? term_ : term_ + kLeastTermStep + random_(), now);
+    role_ = role;
+    handed_over_ = handed_over;
+  }
+  (trial ? trial_votes_ : votes_) = {self_};
   Duration patience = kTrialTime;
   if (!trial) {
     observe_("elections");
     voted_for_ = self_;
     if (!handed_over) predecessor_ended_ = last_backed_;
-    // Slow disks make slow elections, which must be left to finish.
+    // Long links make slow elections, which must be left to finish.
     patience = kElectionTime * (1 << std::min(failed_elections_++, 4));
   }
   election_due_ = now + patience + random_up_to(patience);
@@ -90,7 +105,9 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
   if (term > term_) follow(term, now);
   if (Position{request.last_term(), request.last_index()} < log_.last()) return;
   if (request.trial()) {
+    if (is_saving_vote()) return;
     // This member gives way to the other candidate, unless both are in a pre-vote and this one comes first.
+    if (from < self_) trial_votes_.clear();
     if (role_ == Role::trial_candidate && from < self_) follow(term_, now);
     election_due_ = std::max(election_due_, now + kTrialTime);
   } else {
@@ -106,21 +123,22 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
 }
 
 void Raft::on_vote(ServerId from, const Vote& vote, Instant now) {
-  if (vote.for_term() != term_ || role_ != (vote.trial() ? Role::trial_candidate : Role::candidate)) return;
+  if (vote.for_term() != term_ || (vote.trial() ? trial_votes_.empty() : role_ != Role::candidate)) return;
   // Every earlier lease was backed by a majority, and so by one of this member's voters. Their answers
   // therefore bound when it began.
   if (!vote.trial() && !handed_over_) {
     predecessor_ended_ = std::max(predecessor_ended_, moment_before(now, vote.quiet()));
   }
-  votes_.insert(from);
+  (vote.trial() ? trial_votes_ : votes_).insert(from);
   count_votes(now);
 }
 
 void Raft::count_votes(Instant now) {
-  if (!reached_by_majority(log_.members(), false, [&](ServerId voter) { return votes_.contains(voter); }))
-    return;
-  if (role_ == Role::trial_candidate) return campaign(Role::candidate, now);
-  lead(now);
+  const auto are_most = [&](const std::set<ServerId>& votes) {
+    return reached_by_majority(log_.members(), false, [&](ServerId voter) { return votes.contains(voter); });
+  };
+  if (role_ == Role::candidate && are_most(votes_)) return lead(now);
+  if (are_most(trial_votes_)) campaign(Role::candidate, now);
 }
 
 void Raft::lead(Instant now) {
@@ -128,8 +146,10 @@ void Raft::lead(Instant now) {
   leader_ = last_leader_ = self_;
   failed_elections_ = 0;
   votes_.clear();
+  trial_votes_.clear();
   snapshot_source_ = 0;
   step_down_at_ = now + 4 * kPromise;
+  lease_wanted_by_ = step_down_at_ + kLongestWithoutLease;
   track_members();
   LogEntry opening;
   opening.set_term(term_);

@@ -142,7 +142,8 @@ uint32_t Raft::merge_lives(ServerId from, const RaftMessage& message, Instant no
     lives_[server] = life;
     state_changed_ = true;
     note_return(server, now);
-    if (server != self_ && votes_.erase(server) > 0) observe_("earlier_life_discounted");
+    if (server != self_ && votes_.erase(server) + trial_votes_.erase(server) > 0)
+      observe_("earlier_life_discounted");
     if (const auto found = followers_.find(server); found != followers_.end()) {
       Follower& follower = found->second;
       if (follower.match > commit_) observe_("earlier_life_discounted");
@@ -168,6 +169,7 @@ void Raft::follow(uint64_t term, Instant now) {
   role_ = Role::follower;
   leader_ = 0;
   votes_.clear();
+  trial_votes_.clear();
   followers_.clear();
   lease_end_ = kLongAgo;
   matched_ = acked_ = 0;
@@ -185,11 +187,18 @@ void Raft::tick(Instant now) {
     observe_("quorum_lost");
     return follow(term_, now);
   }
+  if (now < lease_end_) lease_wanted_by_ = now + kLongestWithoutLease;
+  // Answers that always come too late for a lease would keep it leading, and the others from electing anyone.
+  if (now >= lease_wanted_by_) {
+    observe_("lease_given_up");
+    follow(term_, now);
+    return postpone_election(now + kLongestWithoutLease);
+  }
   for (auto& [server, follower] : followers_) send_heartbeat(server, follower, now);
 }
 
 void Raft::was_paused(Duration time, Instant now) {
-  for (Instant* deadline : {&election_due_, &step_down_at_, &give_up_source_at_}) {
+  for (Instant* deadline : {&election_due_, &step_down_at_, &lease_wanted_by_, &give_up_source_at_}) {
     // A deadline set since the pause ended needs no more time.
     if (*deadline < now + 2 * kPromise) *deadline = std::min(*deadline + time, now + 2 * kPromise);
   }
@@ -222,6 +231,7 @@ RaftMessage& Raft::send_once_saved(ServerId to) {
 
 void Raft::take_messages(Instant now, std::vector<Outgoing>& out) {
   if (role_ == Role::leader) send_new_entries(now);
+  time_election_from_save(now);
   if (const uint64_t index = std::min(matched_, durable_); leader_ != 0 && (ack_due_ || index > acked_)) {
     send_ack(Ack::MATCHED, index);
   }

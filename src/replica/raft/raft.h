@@ -21,6 +21,8 @@
 namespace wick::replica {
 
 inline constexpr Instant kLongAgo = Instant{} - 24h;
+// A leader that has had no lease for this long steps down, and leaves as long for another to be elected.
+inline constexpr Duration kLongestWithoutLease = 1s;
 // More than a group can have given out while one of its members was behind.
 inline constexpr uint64_t kLeastSkip = 1 << 30;
 
@@ -202,6 +204,8 @@ class Raft {
   void on_vote(ServerId from, const Vote& vote, Instant now);
   void on_hand_over(const HandOver& hand_over, Instant now);
   void count_votes(Instant now);
+  bool is_saving_vote() const { return voted_for_ != 0 && durable_term_ < term_; }
+  void time_election_from_save(Instant now);
   void lead(Instant now);
 
   // replication.cc
@@ -288,6 +292,8 @@ class Raft {
   int failed_elections_ = 0;
   bool handed_over_ = false;
   std::set<ServerId> votes_;
+  std::set<ServerId> trial_votes_;  // Empty unless it holds a trial, which a candidate may do too.
+  bool was_saving_vote_ = false;
   Instant predecessor_ended_ = kLongAgo;
 
   // Leading.
@@ -295,6 +301,7 @@ class Raft {
   uint64_t term_start_ = 0;
   Instant lease_end_ = kLongAgo;
   Instant step_down_at_ = kNever;
+  Instant lease_wanted_by_ = kNever;
   uint64_t held_by_all_ = 0;
   bool owes_skip_ = false;
   Position skipped_at_;
