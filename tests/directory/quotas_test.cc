@@ -193,6 +193,21 @@ TEST(Quotas, AFullTreeStopsOnlyWhatAddsToIt) {
   });
 }
 
+TEST(Quotas, TheyHoldOverSlowLinks) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability full = names.make("/full");
+    must(names.write({full, {"f"}}, "too much"));
+    Capability inner = full;
+    for (int count = 0; cluster.leader(group_holding(inner)) == cluster.leader(group_holding(full)); ++count)
+      inner = names.make(fmt::format("/full/{}", count));
+    cluster.world().network().delay = 60ms;
+    must(Quotas(names.client()).set_quota({full}, 1, std::nullopt));
+    for (const Instant end = cluster.loop().now() + kLag; cluster.loop().now() < end;)
+      std::ignore = names.write({inner, {"f"}}, "x");
+    for (int count = 0; count < 10; ++count) EXPECT_CODE(names.write({inner, {"f"}}, "x"), Code::over_quota);
+  });
+}
+
 TEST(Quotas, NobodyIsRefusedForWhereAFolderUsedToBe) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     must(names.write({names.make("/full"), {"f"}}, "too much"));

@@ -53,7 +53,8 @@ Result<void> Limits::require_room(const Call& call, uint64_t directory, uint64_t
   if (directory == from || !is_any_tree_full() || call.pass == names_.keys().server_pass()) return {};
   const auto guessed = full_trees_over(directory, {Duration::max(), kPatienceOfAChange});
   if (!guessed || guessed->empty()) return {};
-  const Freshness fresh{kFreshEnoughToRefuse, kPatienceOfAChange};
+  // Only a change that will most likely be refused waits this long.
+  const Freshness fresh{kFreshEnoughToRefuse, kPeerTimeout};
   auto full = full_trees_over(directory, fresh);
   const auto left = from == 0 ? std::map<uint64_t, std::string>() : full_trees_over(from, fresh);
   if (!full || !left) return {};
@@ -154,28 +155,39 @@ Result<proto::Climb> Limits::climb_elsewhere(uint64_t directory, Freshness wante
   const Instant now = names_.loop().now();
   if (const auto found = remembered_.find(directory);
       found != remembered_.end() && now - found->second.asked <= wanted.age) {
-    if (now - found->second.asked > kRefreshedAfter && refreshers_.size() < kMostRefreshers &&
-        !std::exchange(found->second.is_being_refreshed, true)) {
-      refreshers_.spawn([this, directory] {
-        if (!climb_elsewhere(directory, {0s, kPeerTimeout}) && remembered_.contains(directory))
-          remembered_.at(directory).is_being_refreshed = false;
-      });
-    }
+    if (now - found->second.asked > kRefreshedAfter) refresh(directory);
     return found->second.climb;
   }
   const GroupId group = group_of(directory);
   if (group < kFirstNameGroup || group >= kMostGroups) return proto::Climb();
-  if (now < silent_until_[group]) return fail(Code::busy, "a group on the way is silent");
+  // A link may be too slow for every change's patience, so a later change must gain by this one.
+  const auto give_up = [&](Error error) {
+    if (wanted.patience < kPeerTimeout) refresh(directory);
+    return fail(std::move(error));
+  };
+  if (now < silent_until_[{group, wanted.patience}])
+    return give_up({Code::busy, "a group on the way is silent"});
   proto::Climbing request;
   request.set_directory(directory);
   const ServerContext& context = names_.context();
   const Result<proto::Climb> part =
       proto::TotalsPeersStub(context.kernel())
           .climb_from(context.keys.server_pass(), request, context.to_group(group, now + wanted.patience));
-  if (!part) silent_until_[group] = names_.loop().now() + kRefreshedAfter;
+  if (!part) {
+    silent_until_[{group, wanted.patience}] = names_.loop().now() + kRefreshedAfter;
+    return give_up(busy_if_silent(part).error());
+  }
   if (remembered_.size() >= kMostRemembered) remembered_.clear();
-  if (part) remembered_[directory] = {*part, now};
-  return busy_if_silent(part);
+  remembered_[directory] = {*part, now};
+  return part;
+}
+
+void Limits::refresh(uint64_t directory) {
+  if (refreshing_.size() >= kMostRefreshers || !refreshing_.insert(directory).second) return;
+  refreshers_.spawn([this, directory] {
+    std::ignore = climb_elsewhere(directory, {0s, kPeerTimeout});
+    refreshing_.erase(directory);
+  });
 }
 
 Result<proto::LimitsNews> Limits::own_news() {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "servers/directory/totals/totals.pb.h"
@@ -47,7 +48,6 @@ class Limits {
   struct Remembered {
     proto::Climb climb;
     Instant asked;
-    bool is_being_refreshed = false;
   };
   // How old a remembered part of the way may be, and how long to wait for a new one.
   struct Freshness {
@@ -59,6 +59,8 @@ class Limits {
   // From the directory up, until `visit` returns false.
   Result<void> climb(uint64_t directory, Freshness wanted, const Visitor& visit);
   Result<proto::Climb> climb_elsewhere(uint64_t directory, Freshness wanted);
+  // In the background.
+  void refresh(uint64_t directory);
   Result<std::optional<Duration>> retention_of(uint64_t directory, Freshness wanted);
   // By their tops, with their refusals.
   Result<std::map<uint64_t, std::string>> full_trees_over(uint64_t directory, Freshness wanted);
@@ -67,7 +69,8 @@ class Limits {
   NameGroup& names_;
   std::map<uint32_t, News> news_;  // By group.
   std::unordered_map<uint64_t, Remembered> remembered_;
-  std::map<uint32_t, Instant> silent_until_;
+  std::set<uint64_t> refreshing_;
+  std::map<std::pair<uint32_t, Duration>, Instant> silent_until_;  // By group and patience.
   bool has_told_something_ = false;
   Semaphore telling_;
   Threads refreshers_;
