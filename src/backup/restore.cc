@@ -167,6 +167,10 @@ class Restore {
   Result<void> restore_path(Planter& planter, const Capability& mark) {
     const Target unfinished{mark, {kUnfinished}};
     const Target finished{mark, {kFinished}};
+    if (WICK_TRY(has_lost_moved_names(finished))) {
+      WICK_TRY(require_free_destination());
+      WICK_TRY(remove_built(finished));
+    }
     if (!WICK_TRY(look_for(names_, finished))) {
       // The last run may have done all but remove its mark.
       if (const Result<void> free = require_free_destination(); !free)
@@ -240,6 +244,25 @@ class Restore {
            !WICK_TRY(names_.history(finished, HistoryScope::all)).empty();
   }
 
+  // An earlier run may have moved some into place, which somebody has since cleared away.
+  Result<bool> has_lost_moved_names(const Target& finished) {
+    if (top_.kind() != Name::DIRECTORY || top_.sealed() || !WICK_TRY(look_for(names_, finished)))
+      return false;
+    const Result<stored::Listing> listing = read_listing(pieces_, top_);
+    bool is_lost = false;
+    const auto look = [&](Batch batch) {
+      return parallel_for(pieces_.loop(), batch.size(), kMovesAtOnce, [&](size_t index) -> Result<void> {
+        const std::string& name = batch[index].name();
+        if (!is_lost && !WICK_TRY(look_for(names_, finished.child(name))) &&
+            !WICK_TRY(look_for(names_, destination_.child(name))))
+          is_lost = true;
+        return {};
+      });
+    };
+    if (listing) WICK_TRY(each_batch(pieces_, *listing, look, [](const Error&) { return Result<void>(); }));
+    return is_lost;
+  }
+
   Result<void> move_into_place(const Target& finished) {
     const std::optional<Entry> there = WICK_TRY(look_for(names_, destination_));
     if (!there || !can_fill(*there)) {
@@ -264,12 +287,18 @@ class Restore {
       // It keeps the settings that it has now.
       WICK_TRY(names_.set_attributes({there->capability}, {.modified = listing->modified()}));
     }
+    return remove_built(finished);
+  }
+
+  Result<void> remove_built(const Target& finished) {
+    const Capability built =
+        WICK_TRY(inventory_.capability(WICK_TRY(names_.lookup(finished)).capability.object));
     // Its schedule may have given it snapshots, which would keep it from being removed.
     Snapshots snapshots(client_);
     WICK_TRY(snapshots.schedule({built}, std::nullopt));
     for (const Snapshot& each : WICK_TRY(snapshots.list({built})).snapshots)
       WICK_TRY(snapshots.remove({built}, each.name));
-    return names_.unlink(finished);
+    return names_.remove_tree(finished);
   }
 
   const Inventory& inventory_;

@@ -183,6 +183,22 @@ class BackupFaults(ClusterTest):
                     for entry in w.list(f"{top}/{folder}")] for top in ("/show", "/users/ada/sealed")]
         self.assertEqual(*objects)
 
+    def test_a_restore_whose_first_names_were_cleared_away_begins_again(self):
+        self.w.mkdir("/frames")
+        self.w.change("/frames", {str(number): b"pixels" for number in range(600)})
+        self.create()
+        self.w.remove_tree("/frames")
+        self.w.mkdir("/frames")
+        self.cluster.run("fault", "net", "--delay", "10ms")
+        words = ("backup", "restore", self.folder, "--only", "/frames")
+        with self.cluster.start(*words, stdout=subprocess.DEVNULL) as first:
+            eventually(lambda: list(self.w.list("/frames")), 120, "the first names")
+            first.kill()
+        self.cluster.run("fault", "net", "--delay", "0ms")
+        self.w.rename("/frames", "/cleared")
+        self.cluster.run(*words)
+        self.assertEqual(len(list(self.w.list("/frames"))), 600)
+
     def test_it_is_one_instant_while_files_move_and_a_leader_dies(self):
         self.fill(6, 20, 150 * MEGABYTE)
         self.w.save("/show/0/hero0", b"hero")
