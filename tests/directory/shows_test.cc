@@ -89,6 +89,14 @@ TEST(Shows, AnArtistLinksNothingInThatTheyCouldDestroy) {
   });
 }
 
+TEST(Shows, NorAnObjectOfAService) {
+  in_studio([](Studio& studio, NameSpace& artist, NameSpace&) {
+    Capability foreign = studio.artist.passes.at(0);
+    foreign.port = PortKey::from_secret({}).port;
+    EXPECT_EQ(outcome(artist.link(studio.at("/wip/x"), foreign)), "cross_grant");
+  });
+}
+
 TEST(Shows, WhatAnArtistHasMovedIsStillTheLeads) {
   in_studio([](Studio& studio, NameSpace& artist, NameSpace& lead) {
     must(artist.rename(studio.at("/a/assets"), studio.at("/wip/assets")));

@@ -305,7 +305,10 @@ Result<void> Planner::link(const NameEdit& edit) {
   Step::Put& put = add_put(edit, EntryKind::other);
   stored::Entry& entry = *put.mutable_entry();
   restrict_entry(entry, capability.rights);
-  if (!names_.is_system(capability)) return link_foreign(capability, edit, entry);
+  if (!names_.is_system(capability)) {
+    WICK_TRY(check_link_for_shows(GrantId::none, entry));
+    return link_foreign(capability, edit, entry);
+  }
 
   entry.set_object(capability.object);
   const bool is_file = wick::kind_of(capability.object) == ObjectKind::file;
