@@ -19,11 +19,14 @@ template <typename Value>
 using Answer = std::optional<Value>;
 
 // A program may bring a `clock_gettime` that fakes the time, and leases must not be judged by that.
-inline bool read_boot_time(timespec& now) {
+inline bool read_clock(clockid_t clock, int64_t& nanoseconds) {
   using Function = int(clockid_t, timespec*);
   static constinit std::atomic<Function*> own = nullptr;
   if (own == nullptr) own = reinterpret_cast<Function*>(c_library_symbol("clock_gettime"));
-  return own != nullptr && (*own)(CLOCK_BOOTTIME, &now) == 0;
+  timespec now;
+  if (own == nullptr || (*own)(clock, &now) != 0) return false;
+  nanoseconds = now.tv_sec * 1'000'000'000 + now.tv_nsec;
+  return true;
 }
 
 // What the index says of one path. It leaves `errno` as it was.
@@ -40,9 +43,15 @@ class Question {
   bool seems_present() const { return kind_ != Kind::unknown && kind_ != Kind::absent; }
   IndexReader* operator->() { return &*reader_; }
 
+  // A process can come into another time namespace at any fork. That shifts its boot clock and not its real
+  // one, so each answer compares the two.
   bool holds() const {
-    timespec now;
-    return read_boot_time(now) && reader_->holds_at(now.tv_sec * kSecond + now.tv_nsec);
+    constexpr int64_t kMostLag = 20'000'000;
+    int64_t now = 0;
+    int64_t date = 0;
+    if (!read_clock(CLOCK_BOOTTIME, now) || !read_clock(CLOCK_REALTIME, date)) return false;
+    const int64_t lag = date - now - reader_->boot_date();
+    return std::abs(lag) < kMostLag && reader_->holds_at(now + std::max<int64_t>(lag, 0));
   }
 
   // Fills in the fields that differ between files, as `Inodes::attributes` does.

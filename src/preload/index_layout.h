@@ -76,10 +76,13 @@ struct Header {
   Table directories;           // By inode number.
   // In nanoseconds of CLOCK_BOOTTIME.
   std::array<std::atomic<int64_t>, kMostGroups> lease_ends;
+  // The real time at which that clock was 0. A reader in another time namespace finds another.
+  std::atomic<int64_t> boot_date;
 };
 
-// A job's page: a Bloom filter of the names that it has changed, which the mount may show it before the
-// servers have them, and of the files that the mount shows under another inode number than the stored one.
+// A job's page: a Bloom filter of the names that it has open, of those that it has changed, which the mount
+// may show it before the servers have them, and of the files that the mount shows under another inode number
+// than the stored one.
 class ChangedNames {
  public:
   void add(uint32_t mark) { words_[mark / 64 % words_.size()] |= bit_of(mark); }

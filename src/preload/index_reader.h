@@ -146,6 +146,7 @@ class IndexReader {
     return directory.modified;
   }
 
+  int64_t boot_date() const { return header_.boot_date; }
   bool holds_at(int64_t now) const {
     std::atomic_thread_fence(std::memory_order_acquire);
     return now < leases_end_ && sequence_ % 2 == 0 && header_.sequence.load() == sequence_;

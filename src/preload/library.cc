@@ -38,6 +38,8 @@ struct Next {
 [[gnu::constructor]] void start() {
   const int saved = errno;
   job_view.read_mount_list();
+  // Mapping the index takes a descriptor for a moment, which no other thread can meet yet.
+  if (!kOnDesk) job_view.prepare();
   errno = saved;
 }
 

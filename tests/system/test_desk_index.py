@@ -95,10 +95,7 @@ class DeskIndex(MountTest):
             self.assertEqual([look("new"), look("old")], ["5 mount", "9 mount"])
         self.until_indexed(look, "new", "5")
 
-    def test_a_change_that_a_stopped_mount_has_missed_shows(self):
-        look = self.looker()
-        (self.b / "file").write_text("old")
-        self.until_indexed(look, "file", "3")
+    def look_past_a_stopped_mount(self, look):
         mount = self.mounts[0].process
         mount.send_signal(signal.SIGSTOP)
         try:
@@ -107,10 +104,26 @@ class DeskIndex(MountTest):
             waker = subprocess.Popen([sys.executable, "-c", "import os, signal, time; time.sleep(0.5);"
                                       f"os.kill({mount.pid}, signal.SIGCONT)"])
             self.addCleanup(waker.wait)
-            self.assertEqual(look("file").split()[:-1], ["6"])
+            return look("file").split()[:-1]
         finally:
             mount.send_signal(signal.SIGCONT)
+
+    def test_a_change_that_a_stopped_mount_has_missed_shows(self):
+        look = self.looker()
+        (self.b / "file").write_text("old")
+        self.until_indexed(look, "file", "3")
+        self.assertEqual(self.look_past_a_stopped_mount(look), ["6"])
         self.until_indexed(look, "file", "6")
+
+    def test_a_program_whose_boot_clock_is_behind_takes_no_old_answer(self):
+        behind = ["unshare", "--time", "--fork", "--kill-child", "--boottime=-5"]
+        if subprocess.run([*behind, "true"], capture_output=True).returncode != 0:
+            self.skipTest("no time namespace can be made here")
+        usual, shifted = self.looker(), self.looker(*behind)
+        (self.b / "file").write_text("old")
+        self.assertEqual(shifted("file").split()[0], "3")
+        self.until_indexed(usual, "file", "3")
+        self.assertEqual(self.look_past_a_stopped_mount(shifted), ["6"])
 
     def test_a_look_shows_an_open_reader_what_another_machine_has_added(self):
         look = self.looker()
@@ -141,6 +154,22 @@ class DeskIndex(MountTest):
         script = 'mount -t tmpfs none cover; echo on > cover/file; exec "$@"'
         look = self.looker("unshare", "--mount", "sh", "-ec", script, "sh")
         self.assertEqual(look("cover/file"), "3 mount")
+
+    def test_a_jobs_look_shows_its_open_reader_what_was_added_though_a_neighbour_has_looked(self):
+        def start(first):
+            job = self.enterContext(self.cluster.start(
+                "run", "--cwd", self.name, "--", "/usr/bin/python3", "-c", f"{first}\n{LOOKER}",
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1))
+            return lambda line: print(line, file=job.stdin) or job.stdout.readline().strip()
+
+        shell("echo one > log", self.b)
+        neighbour = start("")
+        follower = start("import os; os.dup2(os.open('log', os.O_RDONLY), 9); os.read(9, 99)")
+        self.assertEqual(follower("log").split()[0], "4")
+        shell("echo two >> log", self.b)
+        self.until_indexed(neighbour, "log", "8")
+        self.assertEqual(follower("log"), "8 mount")
+        self.assertEqual(follower("/proc/self/fd/9").split()[0], "8")
 
     def test_a_job_is_not_given_the_library(self):
         def seen(before):

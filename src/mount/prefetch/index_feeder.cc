@@ -29,9 +29,9 @@ uint32_t name_mark_of(const Inode& inode) {
 IndexFeeder::IndexFeeder(const Client& client, std::shared_ptr<IndexWriter> index, bool for_job)
     : session_(client.session),
       index_(std::move(index)),
-      job_page_(index_ ? index_->file().take_job_page() : 0) {
+      job_page_(index_ ? index_->file().take_job_page() : 0),
+      is_desk_(!for_job) {
   if (job_page_ == 0) index_ = nullptr;
-  if (index_ && !for_job) desk_ = std::make_unique<Desk>();
 }
 
 IndexFeeder::~IndexFeeder() {
@@ -49,8 +49,8 @@ std::string IndexFeeder::file_for_job() {
 
 std::optional<preload::IndexOffer> IndexFeeder::offer() {
   struct stat status = {};
-  if (!desk_ || fstat(index_->file().descriptor(), &status) != 0) return std::nullopt;
-  desk_->is_wanted = true;
+  if (!index_ || !is_desk_ || fstat(index_->file().descriptor(), &status) != 0) return std::nullopt;
+  is_wanted_ = true;
   preload::IndexOffer offer = {.device = status.st_dev, .inode = status.st_ino, .page = job_page_};
   fmt::format_to(offer.path.data(), "/proc/{}/fd/{}", getpid(), index_->file().descriptor());
   return offer;
@@ -62,17 +62,21 @@ preload::ChangedNames& IndexFeeder::marks() {
 
 void IndexFeeder::mark(uint32_t mark) {
   if (index_) marks().add(mark);
-  if (desk_) desk_->has_marks = true;
+  has_marks_ = true;
 }
 
 void IndexFeeder::mark_for_good(uint32_t mark) {
   if (index_) marks().add(mark);
-  if (desk_) desk_->lasting.add(mark);
+  lasting_.add(mark);
 }
 
+// A job's change may still be on its way to the servers when no inode shows it any more.
+void IndexFeeder::mark_change(uint32_t change) { is_desk_ ? mark(change) : mark_for_good(change); }
+
 void IndexFeeder::will_open(const Inode& file) {
-  if (!desk_ || !file.parent) return;
+  if (!index_ || !file.parent) return;
   if (!file.entry.sealed) return mark(name_mark_of(file));
+  if (!is_desk_) return;
   // Linux may have kept sealed names from before the index was wanted, and then never looks them up.
   size_t depth = 0;
   for (const Inode* each = &file; each->parent && each->entry.sealed && ++depth < kDeepestHinted;
@@ -82,35 +86,34 @@ void IndexFeeder::will_open(const Inode& file) {
 
 void IndexFeeder::clear_marks(const Inodes& inodes) {
   const Instant began = session_.loop().now();
-  if (!desk_ || !desk_->is_wanted || !desk_->has_marks || began < desk_->next_clearing) return;
+  if (!index_ || !is_wanted_ || !has_marks_ || began < next_clearing_) return;
   preload::ChangedNames kept;
-  kept.assign(desk_->lasting);
-  desk_->has_marks = false;
+  kept.assign(lasting_);
+  has_marks_ = false;
   inodes.each_named([&](const Inode& inode) {
     const bool is_own = inode.being_written() || inode.number != inode.serial;
     if (!is_own && (inode.handles == 0 || inode.entry.sealed)) return;
     kept.add(name_mark_of(inode));
     if (is_own) kept.add(preload::time_mark_of(inode.parent->entry.capability.object));
-    desk_->has_marks = true;
+    has_marks_ = true;
   });
   marks().assign(kept);
-  desk_->next_clearing =
-      began + kLeastClearingGap + (session_.loop().now() - began) * kGapForEachClearingTime;
+  next_clearing_ = began + kLeastClearingGap + (session_.loop().now() - began) * kGapForEachClearingTime;
 }
 
 void IndexFeeder::withhold(std::string_view name) {
-  mark(preload::file_mark_of(preload::hash_of(name)));
-  mark(preload::absence_mark_of(preload::hash_of(name)));
+  mark_change(preload::file_mark_of(preload::hash_of(name)));
+  mark_change(preload::absence_mark_of(preload::hash_of(name)));
 }
 
 void IndexFeeder::will_change(const Inode& parent, std::string_view name) {
-  mark(preload::mark_of(parent.entry.capability.object, preload::hash_of(name)));
-  mark(preload::time_mark_of(parent.entry.capability.object));
+  mark_change(preload::mark_of(parent.entry.capability.object, preload::hash_of(name)));
+  mark_change(preload::time_mark_of(parent.entry.capability.object));
 }
 
 void IndexFeeder::will_change(const Inode& inode) {
   if (inode.parent) will_change(*inode.parent, inode.entry.name);
-  if (inode.directory) mark(preload::time_mark_of(inode.entry.capability.object));
+  if (inode.directory) mark_change(preload::time_mark_of(inode.entry.capability.object));
   if (inode.id == kRootId) mark_for_good(preload::kRootEntryMark);
 }
 
@@ -120,7 +123,7 @@ const CachedDirectory* IndexFeeder::cached(const Directory& directory) {
 
 // Null unless the caches still show the directory where this mount found it.
 IndexFeeder::Directory* IndexFeeder::find(const Inode& directory) {
-  if (!index_ || (desk_ && !desk_->is_wanted)) return nullptr;
+  if (!index_ || !is_wanted_) return nullptr;
   std::vector<const Inode*> chain;
   const Inode* top = &directory;
   for (; top->parent && chain.size() < kDeepestHinted; top = top->parent.get()) chain.push_back(top);
@@ -170,7 +173,7 @@ void IndexFeeder::looked_up(const Inode& parent, const std::string& name) {
   Directory* directory = find(parent);
   if (directory == nullptr) return;
   // A reader that starts in this directory relies on its entry too, which root's lookups never read.
-  if (desk_ && parent.parent) session_.leases().use(group_of(parent.parent->entry.capability.object));
+  if (is_desk_ && parent.parent) session_.leases().use(group_of(parent.parent->entry.capability.object));
   copy_time(*directory);
   copy_all_names(parent, *directory);
   if (const Directory* child = copy_name(parent, *directory, name)) copy_time(*child);

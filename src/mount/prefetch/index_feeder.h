@@ -47,23 +47,17 @@ class IndexFeeder {
   // From now on the job asks the mount about the file with this stored number, under whatever name.
   void renumbered(uint64_t serial) { mark_for_good(preload::number_mark_of(serial)); }
 
-  // These three do nothing for a job.
+  // Nothing for a job.
   std::optional<preload::IndexOffer> offer();
   // It is a lookup that shows an open file what another machine has added, so those must reach the mount.
   void will_open(const Inode& file);
-  // A workstation's marks would otherwise come to cover every name. Now and then, this keeps only those that
-  // the inodes still need. No request may be in progress, since its change may not show in an inode yet.
+  // The marks would otherwise come to cover every name. Now and then, this keeps only the lasting ones and
+  // those that the inodes still need. No request may be in progress, since its change may not show in an
+  // inode yet.
   void clear_marks(const Inodes& inodes);
 
  private:
   using Directory = IndexWriter::Directory;
-
-  struct Desk {
-    bool is_wanted = false;
-    bool has_marks = false;  // Other than the lasting ones.
-    Instant next_clearing = {};
-    preload::ChangedNames lasting = {};
-  };
 
   const CachedDirectory* cached(const Directory& directory);
   Directory* find(const Inode& directory);
@@ -73,11 +67,16 @@ class IndexFeeder {
   preload::ChangedNames& marks();
   void mark(uint32_t mark);
   void mark_for_good(uint32_t mark);
+  void mark_change(uint32_t change);
 
   Session& session_;
   std::shared_ptr<IndexWriter> index_;
   size_t job_page_;
-  std::unique_ptr<Desk> desk_;
+  bool is_desk_;
+  bool is_wanted_ = !is_desk_;
+  bool has_marks_ = false;  // Other than the lasting ones.
+  Instant next_clearing_ = {};
+  preload::ChangedNames lasting_ = {};
 };
 
 }  // namespace wick::mount
