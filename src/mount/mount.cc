@@ -61,6 +61,9 @@ class FuseMount final : public Mount {
   }
   void disconnect() override { connection_->end(); }
   bool was_written() const override { return written_; }
+  std::chrono::steady_clock::time_point last_result_opened() const override {
+    return dispatcher_->tree.outputs.last_result_opened();
+  }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }
   void wait_until_unmounted() override {
     ended_.wait_for([&] { return unmounted_; });

@@ -49,7 +49,8 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
                                                   plan.segments().empty() && plan.gpus() == 0);
                                return mount->prepare_for(command_line_of(plan));
                              },
-                             [mount] { return mount->was_written(); }};
+                             [mount] { return mount->was_written(); },
+                             [mount] { return mount->last_result_opened(); }};
   };
 }
 

@@ -10,6 +10,7 @@ LATE = "read line; sleep 1; echo $line"
 OUTLIVE = "while kill -0 $$ 2> /dev/null; do sleep .01; done"
 HELPER = 'import subprocess; subprocess.Popen(["tail", "-f", "/dev/null"])'
 MONITOR = "while :; do cat /proc/loadavg > /dev/null; sleep 1; done"
+SLEEPY = "{ echo half; sleep 1000; echo rest; }"
 KILLED = rb"wick: it exited with status 0\. killed what the command left behind: (.*)\n"
 
 # With arguments it gives them a pipe. Without, it reads one, and waits for a child.
@@ -141,9 +142,20 @@ class Awaited(LeftoversTest):
 
     def test_a_monitor_that_keeps_its_input_open_is_killed_first(self):
         for monitor in f"({MONITOR}) &", "(sleep 600; :) & trap \"kill $!\" EXIT; sleep .5;":
-            script = f"exec > >(sort | tee log) 2> >(sort >&2); {monitor} echo whole"
-            self.assertIn('"sleep"', self.killed_by(script, "--grace=10m", output=b"whole\n"))
-            self.assertEqual((self.b / "log").read_text(), "whole\n")
+            for filters in "> >(sort | tee log) 2>&1", "> >(sort | tee -a log) 2> >(sort >&2)":
+                script = f"rm -f log; exec {filters}; {monitor} echo whole"
+                self.assertIn('"sleep"', self.killed_by(script, "--grace=10m", output=b"whole\n"))
+                self.assertEqual((self.b / "log").read_text(), "whole\n")
+
+    def test_a_first_stage_that_sleeps_is_waited_for_if_the_last_writes_a_file(self):
+        self.job("{ echo half; sleep 1; echo rest; } | cat | sort > out &", "--grace=10m")
+        self.assertEqual((self.b / "out").read_text(), "half\nrest\n")
+
+    def test_so_is_a_filter_that_has_closed_its_input_and_appends_to_an_output(self):
+        (self.a / "filter.py").write_text("import time; lines = open(0).read()\n"
+                                          "with open('log', 'a') as log: time.sleep(1); log.write(lines)")
+        self.job("exec > >(exec python3 filter.py); echo whole", "--output=log", "--grace=10m")
+        self.assertEqual((self.b / "log").read_text(), "whole\n")
 
     def test_so_it_is_while_the_filter_works(self):
         script = f"exec > >(while ((SECONDS < 6)); do :; done; cat); ({MONITOR}) & echo whole"
@@ -239,10 +251,28 @@ class Killed(LeftoversTest):
         self.assertRegex(done.stderr, rb'"bash" was writing "[^"]*/out"')
         self.assertEqual((self.b / "out").read_text(), "old")
 
-    def test_an_idle_first_stage_is_named_and_the_last_finishes(self):
-        script = "{ echo half; sleep 1000; } | cat > out & until [ -s out ]; do sleep .05; done"
-        self.assertEqual(self.killed_by(script), '"bash", "sleep"')
-        self.assertEqual((self.b / "out").read_text(), "half\n")
+    def test_so_does_an_idle_stage_whose_pipe_leads_to_a_file(self):
+        (self.a / "pair.py").write_text("import os, socket, time; ends = socket.socketpair()\n"
+                                        "if os.fork(): ends[0].close(); time.sleep(1000)\n"
+                                        "os.dup2(ends[0].fileno(), 0); os.execlp('sh', 'sh', '-c', "
+                                        "'exec cat > out')")
+        for script in (f"{SLEEPY} | cat > out", f"{SLEEPY} | cat | tee out", f"cat <({SLEEPY}) > out",
+                       f"mkfifo /tmp/f; cat /tmp/f > out & {SLEEPY} > /tmp/f", "python3 pair.py"):
+            with self.subTest(script):
+                done = self.job(f"{script} &", "--grace=1s", status=125)
+                self.assertIn(b"output may be missing", done.stderr)
+
+    def test_or_to_a_declared_output_by_way_of_a_log(self):
+        for script in f"{SLEEPY} 2>&1 | cat > out", f"{SLEEPY} | cat >> out":
+            with self.subTest(script):
+                done = self.job(f"{script} &", "--grace=1s", "--output=out", status=125)
+                self.assertIn(b"output may be missing", done.stderr)
+
+    def test_or_to_a_stage_that_opens_its_file_only_at_the_end(self):
+        (self.a / "out").write_text("old")
+        done = self.job(f"{SLEEPY} | (all=$(cat); echo $all > out) &", "--output=out", status=125)
+        self.assertIn(b"after one of its stages had been killed", done.stderr)
+        self.assertEqual((self.b / "out").read_text(), "old")
 
     def test_the_commands_own_failure_keeps_its_status(self):
         done = self.job("while :; do :; done & exit 3", "--grace=0s", status=3)

@@ -57,6 +57,8 @@ bool DeclaredOutputs::is_journal(const std::string& name) const {
 }
 
 void DeclaredOutputs::note_open(const Place& place, int flags) {
+  if ((flags & O_APPEND) == 0 || may_cover(place.name))
+    last_result_opened_ = std::chrono::steady_clock::now();
   if (!place.parent || !may_cover(place.name)) return;
   if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND && !is_rewritten(place)) logs_.insert(place.key());
   // Nothing is reserved, so only the commit's condition keeps such a file exclusive.

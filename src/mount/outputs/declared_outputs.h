@@ -9,6 +9,7 @@
 // A link gives a folder several paths, so an output is known by its folder as well as by its path.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <set>
 #include <span>
@@ -59,6 +60,9 @@ class DeclaredOutputs {
   bool is_rewritten(const Place& place) const { return rewritten_.contains(place.key()); }
   // For any open that can write. Never blocks.
   void note_open(const Place& place, int flags);
+  // Of those opens, the last that was of an output or did not append. The sandbox's keeper has this clock
+  // too.
+  std::chrono::steady_clock::time_point last_result_opened() const { return last_result_opened_; }
   void note_rewrite(const Place& place);
   // Whether a draft there waits for the job's outcome, as one in a hidden directory's place must too.
   bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
@@ -99,6 +103,7 @@ class DeclaredOutputs {
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
   std::map<PlaceKey, std::vector<std::string>> recognised_;
+  std::chrono::steady_clock::time_point last_result_opened_;
   std::set<PlaceKey> logs_;
   std::set<PlaceKey> rewritten_;  // These can never be logs again.
   std::map<PlaceKey, Place> hidden_;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 #include <iterator>
+#include <ranges>
 #include <set>
 #include <sstream>
 #include <vector>
@@ -126,24 +127,94 @@ std::set<uint64_t> mounts_of_name_space() {
   return mounts;
 }
 
+enum class Conduit : uint8_t { none, pipe, socket };
+
 // Only a named pipe needs the copy, which a machine may forbid.
-bool has_pipe_as_input(pid_t pid, const OpenFiles& files) {
-  const std::string path = path_of(files.thread, STDIN_FILENO);
-  if (path.starts_with("pipe:") || path.starts_with("socket:")) return true;
+Conduit conduit_at(pid_t pid, const OpenFiles& files, int descriptor) {
+  const std::string path = path_of(files.thread, descriptor);
+  if (path.starts_with("pipe:")) return Conduit::pipe;
+  if (path.starts_with("socket:")) return Conduit::socket;
   struct stat status{};
-  return fstat(copy_descriptor(pid, STDIN_FILENO).get(), &status) == 0 &&
-         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+  if (fstat(copy_descriptor(pid, descriptor).get(), &status) != 0) return Conduit::none;
+  return S_ISFIFO(status.st_mode)   ? Conduit::pipe
+         : S_ISSOCK(status.st_mode) ? Conduit::socket
+                                    : Conduit::none;
+}
+
+struct Pipe {
+  std::set<pid_t> readers;
+  std::set<pid_t> writers;
+  bool is_log = false;
+};
+
+// /proc does not say which sockets are a pair. So all count as one pipe, which is read where a socket is a
+// standard input, and written wherever else one is held.
+std::vector<Pipe> find_pipes(const std::map<pid_t, OpenFiles>& open_files,
+                             const std::set<uint64_t>& name_space) {
+  struct Found {
+    Conduit kind = Conduit::none;
+    bool is_input = false;
+    Pipe ends;
+  };
+  std::map<std::pair<uint64_t, uint64_t>, Found> by_inode;
+  for (const auto& [pid, files] : open_files) {
+    for (const auto& [descriptor, file] : files.by_descriptor) {
+      if (name_space.contains(file.mount)) continue;
+      const auto [place, is_new] = by_inode.try_emplace({file.mount, file.inode});
+      Found& found = place->second;
+      if (is_new) found.kind = conduit_at(pid, files, descriptor);
+      if (file.reads()) found.ends.readers.insert(pid);
+      if (file.writes()) found.ends.writers.insert(pid);
+      found.is_input |= descriptor == STDIN_FILENO;
+      found.ends.is_log |= descriptor == STDERR_FILENO;
+    }
+  }
+  std::vector<Pipe> pipes;
+  Pipe sockets;
+  for (auto& [kind, is_input, ends] : by_inode | std::views::values) {
+    if (kind == Conduit::pipe)
+      pipes.push_back(std::move(ends));
+    else if (kind == Conduit::socket)
+      (is_input ? sockets.readers : sockets.writers).merge(ends.readers);
+  }
+  pipes.push_back(std::move(sockets));
+  return pipes;
+}
+
+// Goes upstream from the processes that are writing files.
+void trace_files(Census& census, const std::vector<Pipe>& pipes, std::map<pid_t, std::string> sinks,
+                 bool passes_logs) {
+  std::multimap<pid_t, size_t> pipes_by_reader;
+  for (size_t index = 0; index < pipes.size(); ++index) {
+    if (pipes[index].is_log && !passes_logs) continue;
+    for (const pid_t reader : pipes[index].readers) pipes_by_reader.emplace(reader, index);
+  }
+  std::vector<bool> is_traced(pipes.size());
+  while (!sinks.empty()) {
+    const auto sink = sinks.extract(sinks.begin());
+    for (auto [each, end] = pipes_by_reader.equal_range(sink.key()); each != end; ++each) {
+      if (is_traced[each->second]) continue;
+      is_traced[each->second] = true;
+      for (const pid_t writer : pipes[each->second].writers) {
+        census.at(writer).fed_file = sink.mapped();
+        sinks.emplace(writer, sink.mapped());
+      }
+    }
+  }
 }
 
 }  // namespace
 
-Census take_census(uint64_t jobs_input) {
+Census take_census(const JobFiles& job) {
   Census census;
   std::map<pid_t, OpenFiles> open_files;
   any_numbered_in("/proc", [&](const fs::path& folder) {
     const pid_t pid = std::atoi(folder.filename().c_str());
-    if (auto process = pid == kKeeper ? std::nullopt : read_process(folder, open_files[pid]))
+    OpenFiles files;
+    if (auto process = pid == kKeeper ? std::nullopt : read_process(folder, files)) {
       census.emplace(pid, *std::move(process));
+      open_files.emplace(pid, std::move(files));
+    }
     return false;
   });
 
@@ -154,17 +225,31 @@ Census take_census(uint64_t jobs_input) {
     if (errors != files.by_descriptor.end() && name_space.contains(errors->second.mount))
       logs.insert(errors->second.inode);
   }
+  std::map<pid_t, std::string> file_writers;
+  std::map<pid_t, std::string> output_writers;
   for (auto& [pid, process] : census) {
     const OpenFiles& files = open_files[pid];
     for (const auto& [descriptor, file] : files.by_descriptor) {
       if (!name_space.contains(file.mount)) {
-        process.reads_pipe |= descriptor == STDIN_FILENO && file.reads() && file.inode != jobs_input &&
-                              has_pipe_as_input(pid, files);
-      } else if (file.writes() && (file.flags & O_APPEND) == 0 && !logs.contains(file.inode)) {
-        process.written_file = path_of(files.thread, descriptor);
+        process.reads_pipe |= descriptor == STDIN_FILENO && file.reads() && file.inode != job.input &&
+                              conduit_at(pid, files, descriptor) != Conduit::none;
+      } else if (file.writes()) {
+        const std::string path = path_of(files.thread, descriptor);
+        const bool is_output = job.outputs.contains(fs::path(path).filename());
+        if (is_output) output_writers[pid] = path;
+        if (is_output || ((file.flags & O_APPEND) == 0 && !logs.contains(file.inode)))
+          process.written_file = file_writers[pid] = path;
       }
     }
   }
+
+  const std::vector<Pipe> pipes = find_pipes(open_files, name_space);
+  for (const Pipe& pipe : pipes) {
+    for (const pid_t writer : pipe.writers)
+      census.at(writer).feeds_pipe |= pipe.readers.size() > pipe.readers.count(writer);
+  }
+  trace_files(census, pipes, std::move(file_writers), /*passes_logs=*/false);
+  trace_files(census, pipes, std::move(output_writers), /*passes_logs=*/true);
   return census;
 }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace wick::process {
@@ -15,8 +16,13 @@ struct SeenProcess {
   std::string name;
   // Its standard input is a pipe, other than the job's own input. Some programs use a socket for that.
   bool reads_pipe = false;
-  // A file of the name space that it has open for writing, other than for appending or as a standard error.
+  // A file of the name space that it has open for writing, unless that is a *log*. A log is appended to, or
+  // is some process's standard error, and is no declared output.
   std::optional<std::string> written_file;
+  bool feeds_pipe = false;  // It can write to a pipe that another of them reads.
+  // The `written_file` of a process to which such pipes lead. A pipe that is some process's standard error is
+  // a log, and so counts only on the way to a declared output.
+  std::optional<std::string> fed_file;
   bool is_resting = true;  // Each thread is waiting for a time, for input or for another process.
   bool is_doomed = false;  // It has been sent SIGKILL.
   uint64_t switches = 0;   // This changes whenever a thread has run and gone back to sleep.
@@ -25,8 +31,12 @@ struct SeenProcess {
 
 using Census = std::map<pid_t, SeenProcess>;
 
-// For the keeper, which is left out, as are zombies. It asks the mount nothing. `jobs_input` is the inode
-// number of the pipe that is the job's input.
-Census take_census(uint64_t jobs_input);
+struct JobFiles {
+  uint64_t input = 0;             // The inode number of the pipe that is the job's input.
+  std::set<std::string> outputs;  // The last names of its declared outputs.
+};
+
+// For the keeper, which is left out, as are zombies. It asks the mount nothing.
+Census take_census(const JobFiles& job);
 
 }  // namespace wick::process

@@ -139,7 +139,7 @@ class Keeper {
     const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
     DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
     DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
-    input_inode_ = inode_of(input[0]);
+    job_files_.input = inode_of(input[0]);
     outputs_ = {std::move(out[0]), std::move(err[0])};
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
@@ -282,6 +282,8 @@ class Keeper {
   Result<void> start(const std::vector<Descriptor>& cgroup) {
     const proto::Plan plan = read_plan(plan_.get());
     grace_ = std::chrono::milliseconds(plan.grace_ms());
+    for (const std::string& path : plan.outputs())
+      job_files_.outputs.insert(path.substr(path.rfind('/') + 1));
     if (!plan.segments().empty()) WICK_TRY(show_segments(plan));
     if (plan.gpus() != 0) WICK_TRY(show_gpus(plan, all_segments_.get()));
     if (const std::string& index = plan.index_file(); !index.empty()) {
@@ -336,7 +338,7 @@ class Keeper {
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return Clock::now() >= grace_ends_ || kill(-command_, 0) != 0;
     if (!leftovers_) {
-      leftovers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, input_inode_, grace_);
+      leftovers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, job_files_, grace_);
       std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
     }
     if (leftovers_->are_overdue() && !std::exchange(is_overdue_, true))
@@ -360,6 +362,7 @@ class Keeper {
     find_temporary_file().copy(exited.text.data(), exited.text.size() - 1);
     if (!leftovers_) return send_note(socket_, exited);
     exited.is_cut_short = leftovers_->fail_the_task();
+    exited.first_cut = leftovers_->first_cut().value_or(exited.first_cut);
     const Descriptor report(memfd_create("report", MFD_CLOEXEC));
     dprintf(report.get(), "%s", leftovers_->report().c_str());
     return send_note(socket_, exited, {report.get()});
@@ -381,7 +384,7 @@ class Keeper {
   Clock::time_point grace_ends_;  // For those who were asked to end together with the command.
   bool paused_ = false;
   DescriptorPair outputs_;
-  uint64_t input_inode_ = 0;
+  JobFiles job_files_;
   std::optional<Leftovers> leftovers_;
   bool is_overdue_ = false;
   std::optional<MemoryMeter> meter_;

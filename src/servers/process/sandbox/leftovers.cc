@@ -48,8 +48,8 @@ bool is_awaited(const Census& census, pid_t pid) {
 
 }  // namespace
 
-Leftovers::Leftovers(std::array<int, 2> outputs, uint64_t jobs_input, Clock::duration grace)
-    : outputs_(outputs), jobs_input_(jobs_input), grace_(grace) {}
+Leftovers::Leftovers(std::array<int, 2> outputs, JobFiles job, Clock::duration grace)
+    : outputs_(outputs), job_(std::move(job)), grace_(grace) {}
 
 void Leftovers::sort_into_groups(const Census& before) {
   const Group was_awaited = std::exchange(awaited_, {});
@@ -89,7 +89,7 @@ void Leftovers::sort_into_groups(const Census& before) {
 Leftovers::Clock::duration Leftovers::look() {
   // This comes first, since taking bytes from the pipe wakes its writer, which the census then shows.
   is_held_up_ = std::ranges::any_of(outputs_, has_unread);
-  const Census before = std::exchange(census_, take_census(jobs_input_));
+  const Census before = std::exchange(census_, take_census(job_));
   sort_into_groups(before);
 
   const Clock::time_point earlier = std::exchange(last_look_, Clock::now());
@@ -123,8 +123,19 @@ bool Leftovers::are_over() {
     condemn(awaited_);
     return true;
   }
-  if (others_.members.empty() || !(all_idle || (others_.is_idle && others_had_ > grace_))) return false;
+  const auto any_other = [&](auto fact) {
+    return std::ranges::any_of(others_.members,
+                               [&](pid_t pid) { return static_cast<bool>(census_.at(pid).*fact); });
+  };
+  const bool feeds_file = any_other(&SeenProcess::fed_file);
+  if (others_.members.empty() || !((all_idle && !feeds_file) || (others_.is_idle && others_had_ > grace_)))
+    return false;
   condemn(others_);
+  if (feeds_file) {
+    condemn(awaited_);
+    return true;
+  }
+  if (!first_cut_ && any_other(&SeenProcess::feeds_pipe)) first_cut_ = Clock::now();
   // They are stopped first, so that none takes another's death for the end of its work.
   for (const int signal : {SIGSTOP, SIGKILL}) {
     for (const pid_t pid : others_.members) kill(pid, signal);
@@ -139,18 +150,20 @@ void Leftovers::condemn(const Group& group) {
     if (process.is_doomed) continue;
     killed_[pid] = process.name;
     if (failure_) continue;
+    const auto name_of = [](const std::string& file) { return file.empty() ? "a file" : quoted_name(file); };
     if (process.written_file) {
-      failure_ = fmt::format("was writing {}",
-                             process.written_file->empty() ? "a file" : quoted_name(*process.written_file));
+      failure_ = "was writing " + name_of(*process.written_file);
     } else if (working_.contains(pid)) {
       failure_ = "was still working";
+    } else if (process.fed_file) {
+      failure_ = "held a pipe that led to " + name_of(*process.fed_file);
     }
     if (failure_) failure_ = quoted_name(process.name) + " " + *failure_;
   }
 }
 
 void Leftovers::note_request_to_end() {
-  const Census now = take_census(jobs_input_);
+  const Census now = take_census(job_);
   for (const auto& [pid, process] : now) {
     if (!failure_ && is_awaited(now, pid))
       failure_ = quoted_name(process.name) + " was told to end before it had finished";

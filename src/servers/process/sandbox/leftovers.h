@@ -3,6 +3,9 @@
 // One that reads a pipe or is writing a file may have the command's work to finish, so it is *awaited*, with
 // its descendants, until all of those have idled for the grace period. The *others* are killed once every
 // process is idle, or after that period. That also ends the input of a `tee` which a monitor has kept open.
+//
+// That must not pass for the end of a result. So one whose pipe leads to a file gets the whole period, and
+// then fails the task. A file that is opened only after such a kill fails it too: see `first_cut`.
 #pragma once
 
 #include <array>
@@ -22,7 +25,7 @@ class Leftovers {
   using Clock = std::chrono::steady_clock;
 
   // `outputs` are the reading ends of the pipes that take the job's output and errors.
-  Leftovers(std::array<int, 2> outputs, uint64_t jobs_input, Clock::duration grace);
+  Leftovers(std::array<int, 2> outputs, JobFiles job, Clock::duration grace);
 
   // Looks at them, and kills those whose time is up. True once the keeper is to kill all that are left.
   bool are_over();
@@ -37,6 +40,8 @@ class Leftovers {
 
   // Whether some of the job's work may have been left undone.
   bool fail_the_task() const { return failure_.has_value(); }
+  // When one was first killed whose pipe another read on to the end.
+  std::optional<Clock::time_point> first_cut() const { return first_cut_; }
   // It names every process that was killed, and is empty if all have ended well by themselves.
   std::string report() const;
 
@@ -53,7 +58,7 @@ class Leftovers {
   void condemn(const Group& group);
 
   std::array<int, 2> outputs_;
-  uint64_t jobs_input_;
+  JobFiles job_;
   Clock::duration grace_;
 
   // These are as of the last look.
@@ -74,6 +79,7 @@ class Leftovers {
   std::map<pid_t, std::string> ever_awaited_;
   std::map<pid_t, std::string> killed_;
   std::optional<std::string> failure_;
+  std::optional<Clock::time_point> first_cut_;
 };
 
 }  // namespace wick::process

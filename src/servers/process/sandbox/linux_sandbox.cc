@@ -390,6 +390,11 @@ class LinuxSandbox final : public Sandbox {
     const bool succeeded = ending.cause() == Ending::EXITED && ending.status() == 0;
     if (succeeded && exited.is_cut_short) {
       ending.set_cause(Ending::NOT_SAVED);
+    } else if (succeeded && mount_.connection && mount_.last_result_opened() > exited.first_cut) {
+      ending.set_cause(Ending::NOT_SAVED);
+      ending.set_reason(
+          "output may be missing, since the command exited without waiting for a pipeline, "
+          "which wrote a file after one of its stages had been killed");
     } else if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
       ending.set_reason(
           fmt::format("it saved nothing, and {} went with its private temporary folder; have it write into "

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <initializer_list>
 #include <optional>
@@ -53,6 +54,8 @@ struct Note {
   uint32_t gid = 0;
   uint32_t edition = 0;       // With `ready`, the edition of the root.
   bool is_cut_short = false;  // With `exited`, whether the leftovers fail the task.
+  // With `exited`: see `Leftovers::first_cut`.
+  std::chrono::steady_clock::time_point first_cut = std::chrono::steady_clock::time_point::max();
   uint64_t cpu_us = 0;
   uint64_t peak_memory = 0;
   std::array<char, 256> text{};
