@@ -144,6 +144,24 @@ TEST(Draft, ManyOpenOutputsBesideAStreamSendEachByteOnce) {
   });
 }
 
+TEST(Draft, AWriteThatFindsNoRoomChangesNothing) {
+  for (const size_t size : {kChunk * 2 / 5, kChunk + 1000, 4 * kChunk}) {
+    SimCluster cluster(size);
+    cluster.run([&] {
+      Fresh writer(cluster, kCramped);
+      const std::unique_ptr<Draft> draft = writer.files().draft();
+      std::string model = "first";
+      must(draft->write(0, model));
+      cluster.partition(cluster.names(Role::server));
+      for (std::string part; draft->write(model.size(), part = random_bytes(model.size(), size));)
+        model += part;
+      EXPECT_EQ(draft->size(), model.size());
+      cluster.world().heal();
+      EXPECT_TRUE(must(draft->read(0, model.size() + size)).view() == model);
+    });
+  }
+}
+
 TEST(Draft, AHugeSparseFileCostsLittle) {
   SimCluster cluster(2, {.servers = 4, .settings = {.repair_after = 2s}});
   cluster.run([&] {

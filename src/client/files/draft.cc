@@ -3,6 +3,7 @@
 // A written chunk starts as a buffer. It is frozen when it is sent, and its memory is given up once two
 // servers have it. Writing to it again starts from a copy. Any chunk may be stored shorter than the file's
 // size now makes it: the rest is zeros. A chunk that is not being filled may have patches, which lie over it.
+#include <array>
 #include <map>
 #include <set>
 
@@ -23,6 +24,8 @@ using files::Staging;
 
 // Up to this many chunks travel in the call that seals the upload, so a small save is a single round trip.
 constexpr size_t kChunksWithSeal = 8;
+// A write up to this size changes nothing if it fails. No write of a mount is larger.
+constexpr size_t kLargestWholeWrite = 1 << 20;
 constexpr size_t kMostAwaited = 16;
 constexpr size_t kMostKept = 64 << 20;
 constexpr uint64_t kLeastPatchedSize = 4 << 20;
@@ -51,13 +54,10 @@ class ChunkedDraft : public Draft {
     WICK_TRY(require_size(offset, data.size()));
     const Semaphore::Held turn = lock_.acquire();
     while (!data.empty()) {
-      const uint64_t index = offset / kChunkSize;
-      const size_t start = offset % kChunkSize;
-      const std::string_view part = data.substr(0, kChunkSize - start);
-      if (!patch(index, start, part)) WICK_TRY(write_piece(index, start, part));
-      offset += part.size();
-      size_ = std::max(size_, offset);
-      data.remove_prefix(part.size());
+      const size_t size = data.size() <= kLargestWholeWrite ? data.size() : kChunkSize - offset % kChunkSize;
+      WICK_TRY(write_whole(offset, data.substr(0, size)));
+      offset += size;
+      data.remove_prefix(size);
     }
     return {};
   }
@@ -84,7 +84,9 @@ class ChunkedDraft : public Draft {
     const size_t kept = size % kChunkSize;
     if (kept > 0 &&
         (patches_.has(size / kChunkSize) || (last != pieces_.end() && last->second->size() > kept))) {
-      Piece& piece = *WICK_TRY(writable(size / kChunkSize, false));
+      WICK_TRY(wait_for_memory());
+      const Bytes old = WICK_TRY(load_unpatched(size / kChunkSize));
+      Piece& piece = writable(size / kChunkSize, old);
       piece.shorten(std::min(kept, piece.size()));
     }
     patches_.erase(files::TreeShape(size).count(0));
@@ -234,39 +236,62 @@ class ChunkedDraft : public Draft {
     return Files(client_).read(base_, offset, std::min<uint64_t>(kChunkSize, base_size_ - offset));
   }
 
-  // False if the write must go into a piece instead. One that makes the file longer is likely to be
-  // continued.
-  bool patch(uint64_t index, size_t start, std::string_view part) {
-    const auto found = pieces_.find(index);
-    if (size_ < kLeastPatchedSize || index * kChunkSize + start + part.size() > size_ ||
-        (found != pieces_.end() && found->second->filling()) || !patches_.add(index, start, part))
-      return false;
-    uploaded_.reset();
-    return true;
-  }
+  // The part of a write that lies in one chunk.
+  struct Part {
+    uint64_t index = 0;
+    size_t start = 0;
+    std::string_view data;
+    bool is_patch = false;
+    Bytes old;  // The chunk without its patches, unless none of that is needed.
+  };
 
-  Result<void> write_piece(uint64_t index, size_t start, std::string_view part) {
-    Piece& piece = *WICK_TRY(writable(index, part.size() == kChunkSize));
-    const bool was_full = piece.seems_full();
-    piece.write(start, part);
-    // A writer that has filled a chunk, or rewritten it up to its end, is unlikely to come back to it. It may
-    // be computing, so sending the chunk now shortens the close.
-    if (piece.seems_full() && (!was_full || start + part.size() == kChunkSize)) spill(index);
+  // It first waits for all that it needs, and then changes the draft without blocking.
+  Result<void> write_whole(uint64_t offset, std::string_view data) {
+    std::array<Part, kLargestWholeWrite / kChunkSize + 1> room;
+    size_t count = 0;
+    for (size_t done = 0; done < data.size(); done += room[count++].data.size()) {
+      const size_t start = (offset + done) % kChunkSize;
+      room[count] = {(offset + done) / kChunkSize, start, data.substr(done, kChunkSize - start)};
+      room[count].is_patch = can_patch(room[count]);
+    }
+    const std::span parts(room.data(), count);
+    if (!std::ranges::all_of(parts, &Part::is_patch)) WICK_TRY(wait_for_memory());
+    for (Part& part : parts) {
+      if (!part.is_patch && part.data.size() < kChunkSize) part.old = WICK_TRY(load_unpatched(part.index));
+    }
+    uploaded_.reset();
+    for (const Part& part : parts)
+      part.is_patch ? patches_.add(part.index, part.start, part.data) : write_piece(part);
+    size_ = std::max(size_, offset + data.size());
     return {};
   }
 
+  // False if it must go into a piece instead. A write that makes the file longer is likely to be continued.
+  bool can_patch(const Part& part) const {
+    const auto found = pieces_.find(part.index);
+    return size_ >= kLeastPatchedSize && part.index * kChunkSize + part.start + part.data.size() <= size_ &&
+           (found == pieces_.end() || !found->second->filling()) &&
+           patches_.can_take(part.index, part.data.size());
+  }
+
+  void write_piece(const Part& part) {
+    Piece& piece = writable(part.index, part.old);
+    const bool was_full = piece.seems_full();
+    piece.write(part.start, part.data);
+    // A writer that has filled a chunk, or rewritten it up to its end, is unlikely to come back to it. It may
+    // be computing, so sending the chunk now shortens the close.
+    if (piece.seems_full() && (!was_full || part.start + part.data.size() == kChunkSize)) spill(part.index);
+  }
+
   // The result is good until the caller next blocks.
-  Result<Piece*> writable(uint64_t index, bool overwritten) {
-    WICK_TRY(wait_for_memory());
-    uploaded_.reset();
+  Piece& writable(uint64_t index, const Bytes& old) {
     const auto found = pieces_.find(index);
-    if (found != pieces_.end() && found->second->filling()) return found->second.get();
-    const Bytes old = overwritten ? Bytes() : WICK_TRY(load_unpatched(index));
+    if (found != pieces_.end() && found->second->filling()) return *found->second;
     auto piece = std::make_shared<Piece>(cache_.draft_memory, patches_.apply(index, old).view(),
                                          old.size() + patches_.bytes_in(index), index > 0 ? kChunkSize : 0);
     unsent_.insert(index);
     patches_.erase(index, index + 1);
-    return (pieces_[index] = std::move(piece)).get();
+    return *(pieces_[index] = std::move(piece));
   }
 
   Result<void> wait_for_memory() {

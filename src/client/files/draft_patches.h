@@ -22,16 +22,18 @@ class Patches {
   }
 
   // False if there is no room, or if so much of the chunk has been written that it may as well be a piece.
-  bool add(uint64_t index, size_t start, std::string_view part) {
+  bool can_take(uint64_t index, size_t size) const {
+    const size_t cost = size + kOverhead;
+    return memory_.has_room_for_patch(cost) &&
+           cost + (has(index) ? chunks_.at(index).cost : 0) <= kChunkSize / 2;
+  }
+
+  void add(uint64_t index, size_t start, std::string_view part) {
     const size_t cost = part.size() + kOverhead;
-    if (!memory_.has_room_for_patch(cost) ||
-        cost + (has(index) ? chunks_.at(index).cost : 0) > kChunkSize / 2)
-      return false;
     Patched& chunk = chunks_[index];
     chunk.writes.emplace_back(start, part);
     chunk.cost += cost;
     charge_.set(cost_ += cost, DraftMemory::Use::patching);
-    return true;
   }
 
   // Lays the chunk's patches over its older bytes.
