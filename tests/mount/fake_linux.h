@@ -45,6 +45,8 @@ class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
   // These do to the files what an exclusive lock does, but exclude nobody.
   Result<void> lock(int descriptor);
   Result<void> unlock(int descriptor);
+  // As if every open file had been written under a lock that is now lost. It never blocks, and fences nobody.
+  void lose_locks();
 
   // What wick-desk.so would answer by itself: the size, -1 for an absent name, or nothing. It never blocks,
   // and may be called while the machine is paused.
@@ -120,7 +122,7 @@ class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
   Result<void> refresh_size(const Descriptor& descriptor);
   Result<std::shared_ptr<Page>> page_at(pid_t process, const NodeRef& node, uint64_t index);
   Result<void> send_write(pid_t process, const NodeRef& node, uint64_t offset, std::string data,
-                          mount::WriteKind kind);
+                          mount::WriteKind kind, uint64_t handle = 0);
   Result<void> write_back(const NodeRef& node, uint64_t first, uint64_t end);
   Result<void> write_back_all(const NodeRef& node);
   Result<void> set_size(const Descriptor& descriptor, uint64_t size, bool names_handle);

@@ -2,6 +2,7 @@
 
 #include "client/claims/claimant.h"
 #include "mount/files/followers.h"
+#include "mount/files/updates.h"
 
 namespace wick::mount {
 
@@ -14,6 +15,7 @@ Core::Core(const Client& client, const Surroundings& around, Inodes& inodes, Com
       committer(committer),
       drafts(client, around, inodes, publisher, turns) {
   drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };
+  drafts.on_given_up = [this](Inode& inode) { revive_log(*this, inode); };
   client.claimant->on_name_wanted = std::bind_front(&Drafts::show_reserved, &drafts);
   inodes.on_amended = std::bind_front(&Pages::drop_attributes, &pages);
 }

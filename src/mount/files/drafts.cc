@@ -41,6 +41,7 @@ Drafts::Drafts(const Client& client, const Surroundings& around, const Inodes& i
   // A lookup that waits for the save holds the directory's lock, which the rest of the release needs.
   publisher.on_saved = [this](Inode& inode) {
     released_.notify_all();
+    failures_.note_saved(inode);
     logs_.show_others_lines_soon(inode.shared_from_this());
   };
 }
@@ -194,6 +195,14 @@ Result<void> Drafts::sync_under_lock(Inode& inode) {
   return sync(inode);
 }
 
+Result<void> Drafts::sync_handle(Inode& inode, uint64_t handle) {
+  const Result<void> saved = sync_under_lock(inode);
+  Writing* writing = inode.writing.get();
+  if (writing == nullptr) return saved;
+  if (!saved && writing->spoiled()) writing->losses.note_told(handle);
+  return saved ? writing->losses.check_sync(handle) : saved;
+}
+
 // Nothing runs between Linux's turn and the return, so the caller comes before the next write.
 Result<void> Drafts::wait_for_append(Inode& inode, Instant deadline) {
   const std::shared_ptr<Writing> writing = inode.writing;
@@ -220,7 +229,8 @@ Result<void> Drafts::sync_in_turn(Inode& inode) {
     inode.writing->forget_fate();
     inode.writing->is_unseen = false;
   }
-  Result<void> published = finish(inode, is_lasting_log(*inode.writing));
+  const bool is_lasting = is_lasting_log(*inode.writing);
+  Result<void> published = finish(inode, [&](const Error& error) { return is_lasting && is_outage(error); });
   if (!published) inode.writing->was_refused(published.error());
   return published;
 }
@@ -242,12 +252,30 @@ void Drafts::fail_all(const Error& cause, const Choice& chosen) {
   }
 }
 
-bool Drafts::start_over(Inode& inode) {
-  if (inode.writing && inode.writing->lost_lock) std::ignore = finish(inode);
-  if (!inode.writing || !inode.writing->is(DraftState::unfinished) || inode.entry.version == 0) return false;
+void Drafts::spoil_if_fenced(Inode& inode) {
+  if (inode.unpublished() && inode.writing->lost_lock)
+    failures_.spoil(inode, DraftState::unfinished, *inode.writing->lost_lock);
+}
+
+void Drafts::start_over(Inode& inode, std::optional<uint64_t> stored_size) {
+  spoil_if_fenced(inode);
+  Writing& writing = *inode.writing;
+  // Its writers are told, and may write the same lines again.
+  writing.may_be_named_late = false;
   failures_.keep(inode);
-  inode.writing->start_from(inode.entry.size);
-  return true;
+  // Nothing is lost where an empty file takes the place of an empty draft, as with most lock files.
+  if (inode.entry.size > 0 || stored_size.value_or(0) > 0)
+    writing.losses.hand_out(writing.failure(), writing.openers);
+  writing.start_from(stored_size.value_or(0));
+  writing.may_be_named_late = !inode.was_locked;
+  inode.mode_set = inode.time_set = false;
+  held_.erase(inode.id);
+  if (stored_size) return;
+  inode.keep_size_in_linux();
+  inode.entry.size = 0;
+  inode.has_stale_pages = true;
+  inode.superseded = false;
+  create(inode);
 }
 
 std::vector<InodeRef> Drafts::open_files() const { return values_of(open_); }
@@ -313,15 +341,13 @@ bool Drafts::awaits_first_line(const Inode& inode) const {
          sink_.is_log({inode.parent, inode.entry.name});
 }
 
-// If it `outlasts_outage`, a draft stays as it is when the servers cannot be reached.
-Result<void> Drafts::finish(Inode& inode, bool outlasts_outage) {
+Result<void> Drafts::finish(Inode& inode, const Outlasts& outlasts) {
+  spoil_if_fenced(inode);
   if (inode.writing->spoiled()) return fail(inode.writing->failure());
-  if (inode.writing->lost_lock && inode.unpublished())
-    return fail(failures_.spoil(inode, DraftState::unfinished, *inode.writing->lost_lock));
   if (!may_publish(inode) || inode.writing->is(DraftState::held) || inode.writing->is(DraftState::queued))
     return {};
   Result<void> published = publisher_.publish(inode);
-  if (published || (outlasts_outage && is_outage(published.error()))) return published;
+  if (published || (may_pass(published.error()) && outlasts && outlasts(published.error()))) return published;
   return fail(failures_.spoil(inode, DraftState::failed, std::move(published).error()));
 }
 

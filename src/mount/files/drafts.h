@@ -65,8 +65,8 @@ class Drafts {
   static void note_lock_held(Inode& inode);
 
   // All of these block, and take the inode's turn.
-  // `write` gives the offset at which the bytes are, or nothing for an append that was interrupted and
-  // undone.
+  // `write` gives the offset at which the bytes are, or nothing for a call that was interrupted and has
+  // left none. If it fails, it has changed nothing.
   Result<std::optional<uint64_t>> write(Inode& inode, Call& call, const Write& write);
   // False if the call was interrupted first. Without a handle, it can still be interrupted afterwards.
   // It cuts the file if either the draft or `saved_size` is longer.
@@ -76,7 +76,9 @@ class Drafts {
   Result<void> sync(Inode& inode);
   // The same, for a request during which Linux holds the file's lock.
   Result<void> sync_under_lock(Inode& inode);
-  Result<void> flush(Inode& inode, pid_t thread);
+  // For `fsync` and `close`, which also tell the handle of an earlier draft that has been given up.
+  Result<void> sync_handle(Inode& inode, uint64_t handle);
+  Result<void> flush(Inode& inode, pid_t thread, uint64_t handle);
   // As `flush`, for a change that has no descriptor.
   Result<void> publish_as_closed(Inode& inode);
   Result<void> release(Inode& inode, uint64_t handle);
@@ -109,9 +111,9 @@ class Drafts {
   Result<void> publish_all(const Choice& chosen);
   // Keeps the chosen open drafts from ever being published. Never blocks.
   void fail_all(const Error& cause, const Choice& chosen);
-  // Puts an open, unfinished draft into the history, so that the file can be written afresh. The caller has
-  // the inode's turn. False if there is none.
-  bool start_over(Inode& inode);
+  // Gives the history a draft that has been given up, and its handles the error. The inode is about to stand
+  // for a stored version of this size, or with none for a new file. The caller has the inode's turn.
+  void start_over(Inode& inode, std::optional<uint64_t> stored_size);
   std::vector<InodeRef> open_files() const;
   bool any_open() const { return !open_.empty(); }
   bool may_publish(const Inode& inode) const;
@@ -142,22 +144,30 @@ class Drafts {
 
   // Called after each write or truncation, in the inode's turn. It may block.
   std::function<void(Inode&)> on_changed = [](Inode&) {};
+  // Called now and then for an open draft that has been given up. It may block, and has no turn.
+  std::function<void(Inode&)> on_given_up = [](Inode&) {};
 
  private:
+  // Whether a draft stays as it is after this error from its save.
+  using Outlasts = std::function<bool(const Error&)>;
+
   Result<void> check_servers_after_wait(const Inode& inode, Instant began);
   Result<void> wait_for_append(Inode& inode, Instant deadline);
   Result<Draft*> begin_change(Inode& inode);
+  Result<void> admit(Inode& inode, uint64_t handle);
+  void spoil_if_fenced(Inode& inode);
+  Result<void> close_copy(Inode& inode, pid_t thread);
   Result<void> store(Inode& inode, const Write& write);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;
   bool is_declared(const Inode& inode) const;
   void note_close(Inode& inode, pid_t thread);
-  Result<void> save_at_close(Inode& inode, bool outlasts_outage);
+  Result<void> save_at_close(Inode& inode, const Outlasts& outlasts);
   bool is_covered(const Inode& inode) const;
   void publish_covered();
   void commit_covered_closes();
   static void drop_if_saved(Inode& inode);
-  Result<void> finish(Inode& inode, bool outlasts_outage = false);
+  Result<void> finish(Inode& inode, const Outlasts& outlasts = nullptr);
   void refuse_rivals();
 
   Client client_;

@@ -13,9 +13,22 @@ void Drafts::note_close(Inode& inode, pid_t thread) {
   if (writing.is_private() || is_output) privacy_.note_close(inode, thread, is_output);
 }
 
-Result<void> Drafts::flush(Inode& inode, pid_t thread) {
+Result<void> Drafts::flush(Inode& inode, pid_t thread, uint64_t handle) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return {};
+  const auto is_heard_by_opener = [&] {
+    const Closer closer = processes_.closer(thread);
+    return closer.stage == Closer::Stage::running && writing->openers.includes(closer.process);
+  };
+  if (Result<void> closed = close_copy(inode, thread); !closed) {
+    if (writing->spoiled() && is_heard_by_opener()) writing->losses.note_told(handle);
+    return closed;
+  }
+  return writing->losses.check_close(handle, is_heard_by_opener);
+}
+
+Result<void> Drafts::close_copy(Inode& inode, pid_t thread) {
+  const std::shared_ptr<Writing> writing = inode.writing;
   if (writing->spoiled()) return fail(writing->failure());
   if (!inode.parent || !(inode.unpublished() || writing->is_private())) return {};
   if (thread != 0 && writing->appender == thread) writing->appender.reset();
@@ -27,20 +40,29 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
       return fail(failures_.spoil(inode, DraftState::unfinished, {Code::io, "its writer was killed"}));
   }
   if (writing->is_private() || (is_opener && privacy_.puts_log_in_place(inode, thread))) return {};
-  // A child's close during an outage must not cost its parent the file.
-  Result<void> saved = save_at_close(inode, !for_job_ && !is_opener);
+  const auto tells_a_writer = [&] {
+    const Closer closer = processes_.closer(thread);
+    const auto is_closers = [&](pid_t each) { return processes_.process_of(each) == closer.process; };
+    return closer.stage == Closer::Stage::running &&
+           (is_opener || std::ranges::any_of(writing->losses.writing_threads(), is_closers));
+  };
+  // A child's close must not cost its parent the file. But a writer that is refused may write its bytes
+  // again.
+  Result<void> saved = save_at_close(inode, [&](const Error& error) {
+    return !for_job_ && (!is_opener || is_lasting_log(*writing)) && (is_outage(error) || !tells_a_writer());
+  });
   if (!saved) writing->failed_close = saved.error();
-  if (!saved && processes_.closer(thread).stage == Closer::Stage::running)
-    writing->was_refused(saved.error());
+  if (!saved && tells_a_writer()) writing->was_refused(saved.error());
   return saved;
 }
 
 Result<void> Drafts::publish_as_closed(Inode& inode) {
   if (inode.writing->fate == Fate::none) inode.writing->is_unseen = false;
-  return save_at_close(inode, false);
+  return save_at_close(
+      inode, [&](const Error& error) { return is_outage(error) && is_lasting_log(*inode.writing); });
 }
 
-Result<void> Drafts::save_at_close(Inode& inode, bool outlasts_outage) {
+Result<void> Drafts::save_at_close(Inode& inode, const Outlasts& outlasts) {
   const Instant began = loop_.now();
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!may_publish(inode) && !writing->lost_lock) return {};
@@ -62,7 +84,7 @@ Result<void> Drafts::save_at_close(Inode& inode, bool outlasts_outage) {
   // Another process may have emptied it meanwhile.
   if (writing->is_private() && !writing->spoiled()) return {};
   WICK_TRY(check_servers_after_wait(inode, began));
-  return finish(inode, outlasts_outage || is_lasting_log(*writing));
+  return finish(inode, outlasts);
 }
 
 bool Drafts::is_covered(const Inode& inode) const {
@@ -105,6 +127,7 @@ Result<void> Drafts::release(Inode& inode, uint64_t handle) {
   const std::shared_ptr<Writing> writing = inode.writing;
   WICK_CHECK(writing && writing->handles > 0 && !writing->closing);
   writing->openers.released(handle);
+  writing->losses.released(handle);
   if (writing->handles > 1) {
     --writing->handles;
     return {};

@@ -10,6 +10,7 @@ namespace {
 // How long a job's report waits for the numbers of its unfinished versions.
 constexpr Duration kPatienceWithHistory = 5s;
 constexpr size_t kMostHeldNamed = 8;
+constexpr size_t kMostUnsaved = 1 << 16;
 
 }  // namespace
 
@@ -24,6 +25,12 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
     if (cause.code == Code::not_found || cause.code == Code::exists) cause.code = Code::version_conflict;
     cause.message = fmt::format("{} could not be saved: {}", quoted_name(place.name), cause.message);
     if (place.parent && !first_) first_ = cause;
+    // A death shows in its status, and a file with several names could never be saved again.
+    if (place.parent && inode.entry.version != 0 && inode.entry.serial != 0 && inode.entry.links <= 1 &&
+        writing.fate != Fate::dropped) {
+      if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
+      unsaved_[inode.entry.serial] = {inode.entry.capability, cause};
+    }
   }
   writing.spoil(state, std::move(cause), place);
   inode.superseded = true;
@@ -31,6 +38,22 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
   if (is_outage(writing.failure())) writing.reservation = nullptr;
   writing.let_go_of_name();
   return writing.failure();
+}
+
+void Failures::keep(const Inode& inode) {
+  if (!std::exchange(inode.writing->is_kept, true)) history_.keep(inode);
+}
+
+Result<void> Failures::check_is_saved(const Entry& stored) {
+  const auto found = unsaved_.find(stored.serial);
+  if (found == unsaved_.end()) return {};
+  if (!found->second.stored.same_object(stored.capability)) {
+    unsaved_.erase(found);
+    return {};
+  }
+  // The call that asks has certainly not taken effect.
+  const Error& error = found->second.error;
+  return fail(may_pass(error) && !is_outage(error) ? error.code : Code::io, error.message);
 }
 
 void Failures::note(const Error& cause) {

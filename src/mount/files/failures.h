@@ -1,6 +1,7 @@
 // What follows when a draft cannot be published: it is spoiled and goes into the history, and its job fails.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -16,7 +17,12 @@ class Failures {
   // Blocks.
   Error spoil(Inode& inode, DraftState state, Error cause);
   // Starts saving a spoiled draft that nobody writes any more. Never blocks.
-  void keep(const Inode& inode) { history_.keep(inode); }
+  void keep(const Inode& inode);
+  // A program that has not heard of a failed save would take the stored version for its work, and move that
+  // over a good file. So a file keeps the error until it has other bytes.
+  bool has_unsaved(const Entry& file) const { return unsaved_.contains(file.serial); }
+  Result<void> check_is_saved(const Entry& stored);
+  void note_saved(const Inode& inode) { unsaved_.erase(inode.entry.serial); }
   // Fails the job for a cause that has spoiled no draft yet.
   void note(const Error& cause);
   // For a file that a death has made wait for the job's outcome, which the report mentions.
@@ -33,12 +39,17 @@ class Failures {
 
  private:
   enum class Output : uint8_t { passes, barred, withheld };
+  struct Unsaved {
+    Capability stored;
+    Error error;
+  };
 
   Client client_;
   HistoryKeeper history_;
   bool for_job_;
   std::optional<Error> first_;
-  std::vector<InodeRef> held_;  // The first few.
+  std::vector<InodeRef> held_;           // The first few.
+  std::map<uint64_t, Unsaved> unsaved_;  // By serial.
   Output output_ = Output::passes;
 };
 

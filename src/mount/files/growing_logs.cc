@@ -31,6 +31,11 @@ void GrowingLogs::watch() {
       loop_.sleep_for(kLogPeriod);
       for (const InodeRef& inode : drafts_.open_files()) {
         const std::shared_ptr<Writing> writing = inode->writing;
+        if (writing && writing->is_given_up() && !std::exchange(writing->save_due, true))
+          saves.spawn([this, inode, writing] {
+            drafts_.on_given_up(*inode);
+            writing->save_due = false;
+          });
         if (!writing || !writing->is(DraftState::changed) || !drafts_.may_publish(*inode)) continue;
         // A job's file that has been opened again may be a mere copy of the version that waits for its
         // commit.

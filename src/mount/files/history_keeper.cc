@@ -14,12 +14,20 @@ constexpr size_t kMostHomes = 32;
 // Beyond this many at once, a draft gets one try and does not wait for the servers, or for room on them.
 constexpr long kMostWaiting = 1024;
 constexpr Duration kRetryPause = 1s;
+// For a chunk of an interim copy. Once one has not come, the rest are taken only if this machine has them.
+constexpr Duration kPatienceWithChunk = 1s;
+
+constexpr std::string_view kAwaited = "what was written will be in `wick history` once the servers have it";
 
 struct Home {
   Capability directory;
   // The path from that directory to the draft's name.
   std::string path;
 };
+
+// A tree may stay over its quota for days. Each try would store the bytes again, and the last would refill
+// it.
+bool is_worth_waiting_out(const Error& error) { return may_pass(error) && error.code != Code::over_quota; }
 
 // The directory in which the draft was, and then the nearest above it and the top, in case that one has been
 // removed or revoked.
@@ -45,6 +53,18 @@ Result<std::unique_ptr<Draft>> remains_of(const Client& client, Draft& draft, ui
   return remains;
 }
 
+// Bytes that are in memory are given whatever the deadline.
+std::optional<Bytes> read_by(Loop& loop, Draft& draft, uint64_t offset, size_t size, Instant deadline) {
+  std::optional<Bytes> chunk;
+  Threads reading(loop);
+  reading.spawn([&] {
+    if (Result<Bytes> bytes = draft.read(offset, size)) chunk = *std::move(bytes);
+  });
+  loop.yield();
+  reading.join(deadline);
+  return chunk;
+}
+
 }  // namespace
 
 struct HistoryKeeper::Case {
@@ -58,6 +78,7 @@ struct HistoryKeeper::Case {
     bool is_partial = false;
     bool is_homeless = false;  // Every one of those directories has been removed or revoked.
     std::optional<LateLog> late_log = std::nullopt;
+    std::function<void()> before_waiting = [] {};  // For the servers, or for room on them.
   };
 
   // The version that the draft began from may have been erased during a long outage.
@@ -73,11 +94,11 @@ struct HistoryKeeper::Case {
 
   // False if the servers do not have it.
   bool save(const Client& client, Work& work, bool patient) {
-    // A tree may stay over its quota for days. Each try would store the bytes again, and the last would
-    // refill it.
     const auto patiently = [&](const auto& attempt) {
       return retry({client.session.loop(), kRetryPause}, std::cref(attempt), [&](const Error& error) {
-        return patient && may_pass(error) && error.code != Code::over_quota;
+        if (!patient || !is_worth_waiting_out(error)) return false;
+        work.before_waiting();
+        return true;
       });
     };
     if (work.late_log && patiently([&] { return work.late_log->save(client); })) {
@@ -104,19 +125,55 @@ struct HistoryKeeper::Case {
   }
 
   // The servers still have the rest of a log, and every refused line would otherwise cost a copy of it all.
-  void save_locally(const Client& client, const LastResorts& resorts, const Work& work) {
-    std::unique_ptr<Draft> added;
-    if (work.unsaved_from > 0 && !work.is_partial && !work.is_homeless)
-      added = remains_of(client, *work.draft, work.unsaved_from).value_or(nullptr);
-    const auto path = resorts.keep_copy(added ? *added : *work.draft, work.entry.name);
-    remedy += path ? fmt::format("; what was {} is in {}", added ? "added" : "written", quoted_name(*path))
-                   : "; " + path.error().message;
+  // Gives the copy's path, and what to say of it.
+  static std::pair<std::string, std::string> copy(Loop& loop, const LastResorts& resorts, const Work& work,
+                                                  bool is_interim) {
+    const std::shared_ptr<Draft> draft = work.draft;
+    const uint64_t from =
+        work.is_partial || work.is_homeless ? 0 : std::min(work.unsaved_from, draft->size());
+    bool has_gaps = false;
+    const auto read = [&](uint64_t offset) {
+      offset += from;
+      const size_t size = std::min(files::kChunkSize - offset % files::kChunkSize, draft->size() - offset);
+      const Instant soon = loop.now() + (has_gaps ? Duration() : kPatienceWithChunk);
+      const std::optional<Bytes> bytes = read_by(loop, *draft, offset, size, is_interim ? soon : kNever);
+      has_gaps |= !bytes;
+      return bytes ? *bytes : Bytes(std::string(size, '\0'));
+    };
+    const Result<std::string> path = resorts.keep_copy({work.entry.name, draft->size() - from, read});
+    if (!path) return {"", path.error().message};
+    return {*path, fmt::format("what was {} is in {}{}", from > 0 ? "added" : "written", quoted_name(*path),
+                               has_gaps ? ", with zeros for the parts that could not be read" : "")};
+  }
+
+  // The mount may end before the servers are back, so it does not wait for them with the only copy in memory.
+  void keep_for_workstation(const Client& client, const LastResorts& resorts, Work& work, bool patient,
+                            bool expects_to_wait, const std::function<void()>& on_safe) {
+    Loop& loop = client.session.loop();
+    std::optional<std::string> interim;
+    work.before_waiting = [&] {
+      if (interim || !work.draft) return;
+      auto [path, said] = copy(loop, resorts, work, true);
+      interim = std::move(path);
+      remedy = fmt::format("{}; until then {}", kAwaited, said);
+      resorts.write_to_system_log(text());
+      on_safe();
+    };
+    if (patient && expects_to_wait) work.before_waiting();
+    bool is_safe = save(client, work, patient);
+    if (!is_safe && work.draft) {
+      const auto [path, said] = copy(loop, resorts, work, false);
+      remedy += "; " + said;
+      is_safe = !path.empty();
+    }
+    if (is_safe && interim && !interim->empty()) resorts.remove_copy(*interim);
+    resorts.write_to_system_log(text());
   }
 
   std::string text() const { return fmt::format("{}; {}", cause, remedy); }
 
   std::string cause;
-  std::string remedy = "what was written will be in `wick history` once the servers have it";
+  std::string remedy{kAwaited};
 };
 
 HistoryKeeper::HistoryKeeper(const Client& client, LastResorts resorts, bool for_job)
@@ -150,18 +207,30 @@ void HistoryKeeper::keep(const Inode& inode) {
       may_pass(writing.failure()) && inode.parent == writing.spoiled_at().parent &&
       inode.entry.name == work.entry.name)
     work.late_log.emplace(inode);
+  const bool is_at_risk = !for_job_ && work.draft;
+  if (is_at_risk) ++*only_in_memory_;
   client_.session.background().spawn([one, work = std::move(work), resorts = resorts_, client = client_,
-                                      for_job = for_job_, ended = ended_]() mutable {
-    if (!one->save(client, work, ended.use_count() < kMostWaiting) && work.draft &&
-        (!for_job || work.is_homeless))
-      one->save_locally(client, resorts, work);
-    if (!for_job) resorts.write_to_system_log(one->text());
+                                      for_job = for_job_, ended = ended_,
+                                      at_risk = is_at_risk ? only_in_memory_ : nullptr,
+                                      expects_to_wait = is_worth_waiting_out(writing.failure())]() mutable {
+    const bool patient = ended.use_count() < kMostWaiting;
+    const auto on_safe = [&] {
+      if (at_risk) --*std::exchange(at_risk, nullptr);
+      ended->notify_all();
+    };
+    if (!for_job) {
+      one->keep_for_workstation(client, resorts, work, patient, expects_to_wait, on_safe);
+    } else if (!one->save(client, work, patient) && work.draft && work.is_homeless) {
+      one->remedy += "; " + Case::copy(client.session.loop(), resorts, work, false).second;
+    }
+    on_safe();
     std::exchange(ended, nullptr)->notify_all();
   });
 }
 
 std::string HistoryKeeper::report(Instant deadline) {
   ended_->wait_for([this] { return ended_.use_count() == 1; }, deadline);
+  ended_->wait_for([this] { return *only_in_memory_ == 0; });
   std::string line;
   for (const auto& one : reported_) line += (line.empty() ? "" : ". ") + one->text();
   if (count_ > reported_.size()) line += fmt::format(". So it is with {} more", count_ - reported_.size());

@@ -14,10 +14,17 @@
 
 namespace wick::mount {
 
-// What the machine does when the servers will not. Both may be called after the mount has ended.
+struct LocalCopy {
+  std::string name;
+  uint64_t size = 0;
+  std::function<Bytes(uint64_t offset)> read;  // Gives at least a byte. Blocks.
+};
+
+// What the machine does when the servers will not. All may be called after the mount has ended.
 struct LastResorts {
-  // Copies the draft to this machine's own disk, and gives the copy's path. Blocks.
-  std::function<Result<std::string>(Draft&, const std::string& name)> keep_copy;
+  // Writes it to this machine's own disk, and gives its path. Blocks.
+  std::function<Result<std::string>(const LocalCopy&)> keep_copy;
+  std::function<void(const std::string& path)> remove_copy;
   std::function<void(const std::string&)> write_to_system_log;
 };
 
@@ -29,7 +36,7 @@ class HistoryKeeper {
   // Starts saving a spoiled draft that nobody writes any more. Never blocks.
   void keep(const Inode& inode);
   // One line that names them and says how to bring them back, or nothing if there are none. Blocks until
-  // they are saved, or until the deadline.
+  // they are saved, or until the deadline, but on a workstation at least until its own disk has them.
   std::string report(Instant deadline);
 
  private:
@@ -42,6 +49,7 @@ class HistoryKeeper {
   std::vector<std::shared_ptr<Case>> reported_;  // The first few.
   size_t count_ = 0;
   std::shared_ptr<Signal> ended_;  // Each case that is being saved has a copy.
+  std::shared_ptr<size_t> only_in_memory_ = std::make_shared<size_t>();  // Of a workstation's cases.
 };
 
 }  // namespace wick::mount

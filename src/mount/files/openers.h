@@ -47,6 +47,8 @@ class Openers {
   bool decides(pid_t process) const {
     return recent_.empty() ? includes(process) : recent_.contains(process);
   }
+  const std::set<std::pair<pid_t, uint64_t>>& all() const { return all_; }
+  bool appends(uint64_t handle) const { return appending_.contains(handle); }
   bool any_appends() const { return !appending_.empty(); }
   std::set<pid_t> processes() const {
     const auto keys = all_ | std::views::keys;

@@ -58,8 +58,8 @@ Result<Leased<std::optional<Entry>>> look_up(Core& core, const Place& place) {
   });
 }
 
-// Nothing if the inode is up to date.
-Result<std::optional<Entry>> newer_version(Core& core, const Inode& inode) {
+// Nothing if the file has left its name.
+Result<std::optional<Entry>> stored_version(Core& core, const Inode& inode) {
   const InodeRef parent = inode.parent;
   if (!parent || inode.displaced) return std::nullopt;
   auto found = look_up(core, {parent, inode.entry.name});
@@ -69,8 +69,67 @@ Result<std::optional<Entry>> newer_version(Core& core, const Inode& inode) {
   std::optional<Entry> entry = WICK_TRY(std::move(found)).value;
   if (!entry || entry->kind != EntryKind::file || Inodes::serial_of(*parent, *entry) != inode.serial)
     return std::nullopt;
+  return entry;
+}
+
+// Nothing if the inode is up to date.
+Result<std::optional<Entry>> newer_version(Core& core, const Inode& inode) {
+  const std::optional<Entry> entry = WICK_TRY(stored_version(core, inode));
   const bool is_own = inode.writing == nullptr || !inode.writing->is_merged();
-  return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
+  return entry && is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
+}
+
+bool is_given_up(const Inode& inode) {
+  return inode.handles > 0 && inode.writing && inode.writing->is_given_up() && !inode.writing->closing;
+}
+
+// Whether its draft can leave without changing the bytes under a program that is still making it.
+bool is_forsaken(const Inode& inode) {
+  const Writing* writing = inode.writing.get();
+  return is_given_up(inode) && !writing->losses.has_editor(writing->openers) &&
+         !(writing->mapped && writing->handles > 0);
+}
+
+// Readers that were given a log's lost lines would go on in the middle of another.
+void cut_off_mirrors(const Inode& log) {
+  const Changes& changes = log.writing->changes();
+  for (const std::weak_ptr<Inode>& each : log.split_off) {
+    const InodeRef follower = each.lock();
+    if (follower && follower->follows && changes.only_append() && follower->entry.size > changes.base_size())
+      follower->emptied = true;
+  }
+}
+
+// A file that was never saved becomes a new, empty one. One that has left its name stays as it is.
+Result<void> revive(Core& core, Inode& inode) {
+  const auto is_new = [&] { return inode.entry.version == 0 && inode.parent && inode.writing->handles > 0; };
+  if (!is_given_up(inode) || (!is_new() && !WICK_TRY(stored_version(core, inode)))) return {};
+  // Dirty pages belong to the draft that is leaving.
+  if (is_given_up(inode) && inode.writing->is_mappable)
+    WICK_TRY(core.pages.drop(inode, 0, 0, core.client.deadline()));
+  const auto change = [&]() -> Result<std::optional<uint64_t>> {
+    Drafts::note_lock_held(inode);
+    const std::optional<Entry> entry = WICK_TRY(stored_version(core, inode));
+    if (!is_given_up(inode) || (!entry && !is_new())) return std::nullopt;
+    core.sink.will_change(inode);
+    keep_old_pages(core, inode);
+    cut_off_mirrors(inode);
+    core.drafts.start_over(inode, entry.transform([](const Entry& stored) { return stored.size; }));
+    if (entry) take_entry(core, inode, *entry);
+    tell_mirrors(core, inode);
+    if (inode.writing->handles == 0) inode.writing = nullptr;
+    return 0;
+  };
+  return core.turns.change_bytes(inode, core.client.deadline(), change);
+}
+
+// The readers of a log that is yet to be named late keep its lines meanwhile.
+void revive_for_lookup(Core& core, Inode& inode, const Entry& entry) {
+  if (!is_forsaken(inode) || core.processes.for_job()) return;
+  const Writing& writing = *inode.writing;
+  const bool may_be_saved = writing.handles == 0 && writing.is_log && writing.may_be_named_late &&
+                            may_pass(writing.failure()) && has_bytes_of(entry, inode.entry);
+  if (!may_be_saved) std::ignore = revive(core, inode);
 }
 
 // Readers that share a log's draft have had its lines in another order than the saved one, and would lose
@@ -149,8 +208,16 @@ Result<void> name_new_file(Core& core, Inode& inode) {
   if (inode.writing && inode.writing->is(DraftState::queued)) core.sink.flush();
   if (core.drafts.awaits_first_line(inode)) core.drafts.stop_holding(inode);
   // A declared output has no stored file until its task ends.
-  if (inode.entry.version != 0 || !core.drafts.may_publish(inode)) return {};
+  if (inode.entry.version != 0 || !inode.parent || !inode.writing ||
+      core.sink.holds({inode.parent, inode.entry.name}))
+    return {};
+  // Any other lock would be on a number that no other opener of the name will ever have.
+  if (inode.writing->is_given_up()) return fail(Code::io, "its first version could not be saved");
+  if (inode.writing->handles == 0) core.drafts.stop_holding(inode);
+  if (inode.entry.version != 0 || !inode.writing || inode.writing->is(DraftState::saved)) return {};
+  if (inode.writing->spoiled()) return fail(inode.writing->failure());
   Writing& writing = *inode.writing;
+  writing.forget_fate();
   // What has been written replaces a rival's version or is added to it, as it would with no lock.
   if (writing.hides_entry || writing.unheard || inode.entry.size > 0) return core.drafts.sync_in_turn(inode);
   std::optional<Entry> theirs;
@@ -250,6 +317,7 @@ Result<void> update_open_files(Core& core, const Inode& parent, const Entry& ent
     return each->handles == 0 || each->entry.version == 0 || !is_version_of(entry, each->entry);
   });
   for (const InodeRef& file : files) {
+    revive_for_lookup(core, *file, entry);
     if (file->being_written() && !core.sink.covers({file->parent, file->entry.name}))
       WICK_TRY(update_written_file(core, *file, entry));
     give_new_lines(core, file, entry);
@@ -262,6 +330,12 @@ Result<void> update_open_files(Core& core, const Inode& parent, const Entry& ent
   return {};
 }
 
+void revive_log(Core& core, Inode& log) {
+  if (core.processes.for_job() || !is_forsaken(log) || !log.writing->openers.any_appends()) return;
+  // After any other error each second's lines would only go into the history.
+  if (log.writing->lost_lock || may_pass(log.writing->failure())) std::ignore = revive(core, log);
+}
+
 Result<void> tell_linux(Core& core, Inode& inode) {
   WICK_TRY(core.turns.wait_for_changes(inode, core.client.deadline()));
   if (!inode.has_stale_pages && !inode.size_in_linux) return {};
@@ -270,11 +344,7 @@ Result<void> tell_linux(Core& core, Inode& inode) {
 
 Result<void> bring_up_to_date(Core& core, Inode& inode, const Takers& takers) {
   core.drafts.wait_to_open(&inode);
-  if (inode.writing && (inode.writing->spoiled() || inode.writing->lost_lock)) {
-    const auto turn = take_turn(core.loop, inode);
-    keep_old_pages(core, inode);
-    if (core.drafts.start_over(inode)) inode.entry.capability = {};
-  }
+  if (inode.entry.version != 0) WICK_TRY(revive(core, inode));
   if (inode.unpublished() && inode.writing->unheard) WICK_TRY(core.drafts.sync(inode));
   // A reader that mirrors this machine's edit is as fresh as that is. One of a log first has its lines saved.
   if (const InodeRef draft = inode.follows; draft && draft->unpublished()) {
@@ -296,17 +366,26 @@ Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
     std::erase_if(readers,
                   [&](const InodeRef& each) { return each->serial != locked.serial || each->handles == 0; });
     for (const InodeRef& each : readers) {
+      if (each->writing && each->writing->is(DraftState::held)) {
+        core.drafts.wait_for_releases();
+        const auto turn = take_turn(core.loop, *each);
+        core.drafts.stop_holding(*each);
+      }
       if (each->unpublished() && each->writing->is_private() && !each->writing->lost_lock)
         WICK_TRY(core.drafts.sync(*each));
       if (each->writing && each->writing->is(DraftState::saved)) each->writing->is_unseen = false;
     }
     WICK_TRY(bring_up_to_date(core, locked, takers));
+    if (is_given_up(locked) && locked.parent && locked.entry.size > 0)
+      return fail(Code::io, "its last changes could not be saved, and it has left its name");
+    if (locked.writing) locked.writing->losses.note_lock(takers, true);
   }
   for (const InodeRef& inode : core.drafts.open_files()) {
     const std::shared_ptr<Writing> writing = inode->writing;
-    if (inode.get() == &locked || !writing || writing->spoiled() || writing->lost_lock) continue;
+    if (inode.get() == &locked || !writing) continue;
     const bool is_takers =
         std::ranges::any_of(takers, [&](pid_t each) { return writing->openers.includes(each); });
+    if (is_given_up(*inode) && !is_takers && !is_forsaken(*inode)) continue;
     // A file that can never be named fails at its own save, and need not fail the lock.
     if (const Result<void> named =
             is_takers && may_have_rival(*inode) ? prepare_to_lock(core, *inode) : Result<void>();
@@ -318,9 +397,10 @@ Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
     if (const Result<void> fresh = bring_up_to_date(core, *inode, takers);
         !fresh && (is_takers || fresh.error().code != Code::version_conflict))
       return fresh;
+    writing->losses.note_lock(takers, false);
   }
   for (const InodeRef& each : readers) {
-    if (each.get() != &locked && each->handles > 0 && !each->writing)
+    if (each.get() != &locked && each->handles > 0 && (!each->writing || is_forsaken(*each)))
       WICK_TRY(bring_up_to_date(core, *each, takers));
   }
   return {};
@@ -330,6 +410,7 @@ Result<void> prepare_to_lock(Core& core, Inode& inode) {
   Semaphore::Held turn;
   if (inode.entry.version == 0) {
     core.drafts.wait_for_releases();
+    if (!inode.parent || !core.sink.holds({inode.parent, inode.entry.name})) WICK_TRY(revive(core, inode));
     turn = WICK_TRY(core.drafts.take_turn_to_save(inode));
     WICK_TRY(name_new_file(core, inode));
   }

@@ -2,6 +2,9 @@
 //
 // A newer version usually gets an inode of its own, so that readers keep their bytes. But a file that is
 // locked or open for writing here keeps its inode, which moves to that version in Linux's turn.
+//
+// A draft that has been given up leaves its inode in the same way, and the file is then *revived*. The call
+// that gives it up often holds Linux's lock, so that follows at the next lock, lookup or append.
 #pragma once
 
 #include <set>
@@ -26,6 +29,9 @@ Result<void> prepare_to_lock(Core& core, Inode& inode);
 Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers);
 // Makes the inode stand for its file's present version, with this machine's changes. Blocks.
 Result<void> bring_up_to_date(Core& core, Inode& inode, const Takers& takers);
+
+// Revives a workstation's log that is open for appending, if its next lines may well be saved. Blocks.
+void revive_log(Core& core, Inode& log);
 
 // Has Linux drop any stale pages, and take the present size.
 Result<void> tell_linux(Core& core, Inode& inode);

@@ -39,6 +39,7 @@ void Writing::spoil(DraftState next, Error cause, Place place) {
 
 void Writing::forget_changes(uint64_t size) {
   changes_ = Changes(size);
+  losses.forget_changes();
   unheard.reset();
   hides_entry = emptied_by_path_ = overtaken = is_unseen = close_covered = false;
   forget_fate();
@@ -64,6 +65,8 @@ void Writing::start_from(uint64_t size) {
   forget_changes(size);
   state_ = DraftState::saved;
   failure_.reset();
+  failed_close.reset();
+  is_kept = false;
   lost_lock.reset();
   same_lines.reset();
   draft = nullptr;

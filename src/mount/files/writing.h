@@ -3,7 +3,7 @@
 //   saved, changed, queued, held -> changed | queued | held    `become`
 //   changed, queued, held        -> saved                      `was_saved`, `forget_emptying`
 //   any but failed               -> unfinished | failed        `spoil`
-//   saved, unfinished            -> saved                      `start_from`
+//   saved, unfinished, failed    -> saved                      `start_from`
 //
 // Each transition checks the new state, and whoever takes the inode's turn checks what the last step has
 // left.
@@ -14,7 +14,7 @@
 
 #include "mount/files/changes.h"
 #include "mount/files/inodes.h"
-#include "mount/files/openers.h"
+#include "mount/files/losses.h"
 #include "mount/files/savers.h"
 #include "protocol/outage.h"
 #include "wick/names.h"
@@ -47,6 +47,7 @@ struct Write {
   uint64_t offset = 0;
   std::string_view data;
   WriteKind kind = WriteKind::placed;
+  uint64_t handle = 0;  // It means nothing for a mapping's pages.
 };
 
 // Whether the error is temporary, so that the same save may succeed later.
@@ -61,6 +62,8 @@ class Writing {
   bool is(DraftState wanted) const { return state_ == wanted; }
   bool unpublished() const { return !is(DraftState::saved) && !spoiled(); }
   bool spoiled() const { return is(DraftState::unfinished) || is(DraftState::failed); }
+  // It is spoiled, or will be as soon as its turn comes.
+  bool is_given_up() const { return spoiled() || (lost_lock && unpublished()); }
   bool is_private() const { return is_unseen && !is_log; }
 
   const Changes& changes() const { return changes_; }
@@ -125,6 +128,8 @@ class Writing {
   uint32_t handles = 0;
   bool closing = false;  // Linux has released the last handle, and that is being dealt with.
   Openers openers;
+  Losses losses;
+  bool is_kept = false;  // It is spoiled, and the history has been given it as it is.
   // These three say what has happened since it last had no handle, and the first since it was emptied.
   bool is_log = false;       // It has been opened for appending, or may be a writer's standard error.
   bool is_mappable = false;  // It has been opened for reading and writing.

@@ -298,7 +298,7 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
                                        [inode = inode_at(raw, id)](const bool* was) {
                                          inode->has_stale_pages |= !*std::unique_ptr<const bool>(was);
                                        });
-  const auto write = [accepted, wanted = Write{static_cast<uint64_t>(offset), {data, size}, kind},
+  const auto write = [accepted, wanted = Write{static_cast<uint64_t>(offset), {data, size}, kind, file->fh},
                       message = dispatcher(raw).tree.connection.message()](
                          Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if (wanted.kind == WriteKind::mapped && tree.locks.admits_stores(*inode))
@@ -328,15 +328,15 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
 }
 
 void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-  const auto flush = [access = access_of(file), owner = file->lock_owner](Tree& tree, Request& request,
-                                                                          const InodeRef& inode) {
+  const auto flush = [access = access_of(file), handle = file->fh, owner = file->lock_owner](
+                         Tree& tree, Request& request, const InodeRef& inode) {
     // The release must be queued by the time that `close` returns.
     if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     if (access != Access::read) before_close(tree, *inode);
-    return outcome_of_save(tree.locks.flush(*inode, owner, request.thread(), [&] {
-      return access == Access::read ? Result<void>() : tree.drafts.flush(*inode, request.thread());
+    return outcome_of_save(tree.locks.flush(*inode, owner, request.thread(), handle, [&] {
+      return access == Access::read ? Result<void>() : tree.drafts.flush(*inode, request.thread(), handle);
     }));
   };
   start_even_if_fenced(raw, flush, inode_at(raw, id));
@@ -574,9 +574,9 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   };
   on.write = on_write;
   on.fallocate = on_fallocate;
-  on.fsync = [](fuse_req_t raw, Id id, int, fuse_file_info*) {
-    const auto sync = [](Tree& tree, Request&, const InodeRef& inode) {
-      return outcome_of_save(tree.drafts.sync_under_lock(*inode));
+  on.fsync = [](fuse_req_t raw, Id id, int, fuse_file_info* file) {
+    const auto sync = [handle = file->fh](Tree& tree, Request&, const InodeRef& inode) {
+      return outcome_of_save(tree.drafts.sync_handle(*inode, handle));
     };
     Drafts::note_lock_held(*inode_at(raw, id));
     inode_at(raw, id)->unpublished() ? start_change(raw, sync, inode_at(raw, id))

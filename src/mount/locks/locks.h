@@ -48,7 +48,7 @@ class Locks {
 
   // Each runs the rest of Linux's request, and then ends the locks that go with it. A close of any
   // descriptor ends its process's `fcntl` locks, and a release ends those that were taken through the handle.
-  Result<void> flush(Inode& inode, FileLock::Owner owner, pid_t thread,
+  Result<void> flush(Inode& inode, FileLock::Owner owner, pid_t thread, uint64_t handle,
                      const std::function<Result<void>()>& rest);
   Result<void> release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest);
 

@@ -92,6 +92,7 @@ Result<void> Locks::publish_changes(LockedFile& file, const Holder& holder, cons
     const bool is_locked = writing == holder.inode->writing;
     if (!is_locked && !is_opened_by(*writing, holder.takers)) continue;
     if (writing->spoiled() && (is_locked || writing->spoiled_at().parent)) return fail(writing->failure());
+    WICK_TRY(writing->losses.check_unlock(holder.takers));
     if (writing->fate == Fate::dropped) return fail(Code::io, "a writer of one of its files was killed");
   }
   return {};

@@ -1,0 +1,142 @@
+"""What follows when a draft cannot be published, and programs go on using its file."""
+
+import errno
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from cluster import eventually
+from mounts import MountTest, failing_with, shell
+from test_mount_locks import Holder
+
+
+class GivenUpDrafts(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def holder(self, folder, first):
+        holder = Holder(self, folder)
+        self.assertEqual(holder(f"import subprocess; {first}"), "ok")
+        return holder
+
+    def has_room(self):
+        return self.cluster.run("put", "-", f"{self.name}/probe", status=None).returncode == 0
+
+    def fill(self):
+        self.cluster.run("quota", self.name, "1M")
+        self.cluster.run("put", "-", f"{self.name}/big", input=bytes(2 << 20))
+        eventually(lambda: not self.has_room())
+
+    def make_room(self):
+        self.cluster.run("quota", self.name, "none")
+        eventually(self.has_room)
+
+    def local_copies(self, name):
+        return list(Path("/var/tmp").glob(f"wick-unsaved-*/{name}"))
+
+    def new_name(self):
+        name = os.urandom(8).hex()
+        self.addCleanup(lambda: [shutil.rmtree(copy.parent) for copy in self.local_copies(name)])
+        return name
+
+    def test_an_idle_programs_lock_brings_the_stored_version(self):
+        name = self.new_name()
+        (self.a / name).write_text("old")
+        idle, writer = (self.holder(self.a, f"f = os.open('{name}', os.O_RDWR)") for _ in range(2))
+        self.fill()
+        self.assertEqual(writer("os.pwrite(f, b'b', 0); os.fsync(f)"), "EDQUOT")
+        self.make_room()
+        (self.b / name).write_text("new")
+        self.assertEqual(idle("fcntl.flock(f, fcntl.LOCK_EX); assert os.pread(f, 9, 0) == b'new'"), "ok")
+        self.assertEqual([writer("os.pwrite(f, b'ad', 1)"), writer("os.close(f)")], ["EDQUOT"] * 2)
+        self.assertEqual(idle("os.pwrite(f, b'N', 0); os.fsync(f); os.close(f)"), "ok")
+        self.assertEqual((self.b / name).read_text(), "New")
+        eventually(lambda: self.unfinished(name) == [b"bld"])
+
+    def test_a_reader_sees_what_follows_a_killed_writers_half(self):
+        (self.a / "data").write_text("old")
+        reader = self.holder(self.a, "f = os.open('data', os.O_RDONLY)")
+        subprocess.run(["bash", "-c", "exec > data; printf half; kill -9 $$"], cwd=self.a)
+        eventually(lambda: self.unfinished("data") == [b"half"])
+        (self.a / "data").write_text("the next run")
+        self.assertEqual(reader("assert os.pread(f, 99, 0) == b'the next run'"), "ok")
+        self.assertEqual(self.unfinished("data"), [b"half"])
+
+    def test_a_jobs_held_lock_file_has_one_holder(self):
+        script = """exec 2> /dev/null 9> lock; bash -c 'exec 9> lock; kill $$'
+            echo ready; read; flock -n 9 || echo refused"""
+        with self.cluster.start("run", "--cwd", self.name, "--", "bash", "-c", script, stdin=subprocess.PIPE,
+                                stdout=subprocess.PIPE) as job:
+            self.assertEqual(job.stdout.readline(), b"ready\n")
+            self.holder(self.b, "f = open('lock', 'a'); fcntl.flock(f, fcntl.LOCK_EX)")
+            self.assertEqual(job.communicate(b"\n")[0], b"refused\n")
+
+    def test_a_lost_locks_close_leaves_another_programs_lines_alone(self):
+        (self.b / "log").write_text("first\n")
+        mount, folder = self.new_mount("w0")
+        daemon = self.holder(folder, "f = open('log', 'ab', 0)")
+        loser = self.holder(folder, "f = open('log', 'ab', 0); fcntl.flock(f, fcntl.LOCK_EX)")
+        mount.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(mount.process.send_signal, signal.SIGCONT)
+        shell("flock log true", self.b)
+        mount.process.send_signal(signal.SIGCONT)
+        eventually(lambda: loser("os.fsync(f)") == "EIO")
+        self.assertEqual(daemon(r"f.write(b'second\n')"), "ok")
+        loser("f.close()")
+        self.assertEqual(daemon(r"f.write(b'third\n'); f.close()"), "ok")
+        self.assertEqual((self.b / "log").read_text(), "first\nsecond\nthird\n")
+
+    def test_a_file_whose_save_failed_is_not_moved_over_a_good_one(self):
+        name = self.new_name()
+        temporary = self.a / name
+        shell(f"echo good > result; touch {name}", self.a)
+        self.fill()
+        tool = self.holder(self.a, f"f = open('{name}', 'wb', 0); f.write(b'new')")
+        tool.begin("os._exit(0)")
+        self.assertEqual(tool.process.wait(), 0)
+        self.make_room()
+        temporary.chmod(0o600)
+        for call in os.rename, os.link:
+            with failing_with(self, errno.EDQUOT):
+                call(temporary, self.a / ("result" if call is os.rename else "second"))
+        self.assertEqual((self.b / "result").read_text(), "good\n")
+        shell(f"echo again > {name}; mv {name} result", self.a)
+        self.assertEqual((self.b / "result").read_text(), "again\n")
+
+    def test_a_childs_close_does_not_end_a_log_that_has_no_room(self):
+        (self.a / "log").write_text("first\n")
+        script = self.holder(self.a, "f = open('log', 'ab', 0)")
+        self.fill()
+        self.assertEqual(script(r"f.write(b'second\n'); subprocess.run('true')"), "ok")
+        self.make_room()
+        self.assertEqual(script(r"f.write(b'third\n'); f.close()"), "ok")
+        self.assertEqual((self.b / "log").read_text(), "first\nsecond\nthird\n")
+
+    def give_up_in_an_outage(self, name):
+        (self.b / name).write_text("old")
+        mount, folder = self.new_mount("w0", "--timeout", "5s")
+        mount.statuses.append(123)
+        writer = self.holder(folder, f"f = open('{name}', 'wb', 0); f.write(b'new')")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.assertEqual(writer("f.close()"), "ETIMEDOUT")
+        writer.end()
+        return mount
+
+    def test_a_mount_that_ends_in_an_outage_leaves_a_copy(self):
+        name = self.new_name()
+        mount = self.give_up_in_an_outage(name)
+        mount.unmount()
+        mount.path.rmdir()  # Also ends the copies in other mount namespaces.
+        mount.path.mkdir()
+        mount.process.wait()
+        self.assertEqual([copy.read_text() for copy in self.local_copies(name)], ["new"])
+
+    def test_the_copy_goes_once_the_history_has_the_draft(self):
+        name = self.new_name()
+        self.give_up_in_an_outage(name)
+        eventually(lambda: self.local_copies(name))
+        self.cluster.run("fault", "heal")
+        eventually(lambda: not self.local_copies(name))
+        self.assertEqual(self.unfinished(name), [b"new"])
