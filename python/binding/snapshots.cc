@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "client/connect/node_names.h"
+#include "client/jobs/present_folder.h"
 #include "client/names/trees.h"
 
 namespace wick::python {
@@ -61,7 +62,7 @@ RolledBack restore_at(PyConnection& connection, const py::object& target, double
     trees::RestoreAt options{.is_dry_run = is_dry_run,
                              .remark = [&](std::string_view line) { remarks.emplace_back(line); }};
     if (new_name) options.to = WICK_TRY(names.target(*new_name));
-    return trees::restore_at(in_steps(client), WICK_TRY(names.target(text)), then, options);
+    return trees::restore_at(in_steps(client), WICK_TRY(named_target(client, text)), then, options);
   });
   for (const std::string& line : remarks) py::module_::import("warnings").attr("warn")(str_from(line));
   return done;

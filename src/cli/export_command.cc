@@ -15,6 +15,7 @@
 #include "cli/tar.h"
 #include "cli/with_target.h"
 #include "client/files/hash_tree.h"
+#include "client/jobs/present_folder.h"
 #include "client/names/branch.h"
 #include "client/names/scaffold.h"
 #include "client/names/still_tree.h"
@@ -87,6 +88,7 @@ class Exporter {
   struct Lent {
     Entry file;
     std::string path;
+    size_t copy = 0;
   };
 
   Result<std::optional<Entry>> next_in(Level& level) {
@@ -132,14 +134,28 @@ class Exporter {
     return {};
   }
 
-  // Two names are one file only if they can be read alike, since one of them may have been revoked.
-  using Identity = std::tuple<size_t, uint64_t, Check>;
+  // The names that a job has saved together have an object each, so only their link set makes them one file.
+  using Identity = std::tuple<size_t, uint64_t, uint64_t>;
   Identity identity_of(const Entry& entry) const {
-    return {levels_.back().copy, entry.serial, reading_check(entry)};
+    return {copy_, entry.serial, entry.link_set != 0 ? entry.link_set : entry.capability.object};
   }
 
   void note_written(const Entry& entry, const std::string& path) {
-    if (entry.links >= kSeveralNames && !levels_.empty()) first_names_.emplace(identity_of(entry), path);
+    if (entry.links >= kSeveralNames)
+      first_names_.try_emplace(identity_of(entry), path, reading_check(entry));
+  }
+
+  // False unless another name of the file has been written, and this one has not been revoked.
+  Result<bool> write_if_hard_link(const Entry& entry, const std::string& path) {
+    const auto first = first_names_.find(identity_of(entry));
+    if (first == first_names_.end()) return false;
+    if (const auto& [place, check] = first->second; check != reading_check(entry)) {
+      const Result<File> opened = Files(client_).open(entry.capability);
+      if (!opened && !spoils_one_name(opened.error())) return fail(opened.error());
+      if (!opened) return false;
+    }
+    WICK_TRY(begin({path, TarEntry::Type::hard_link, 0, entry.mode, entry.modified, first->second.first}));
+    return true;
   }
 
   Result<void> write_entry(const Entry& entry, const Branch& parent) {
@@ -147,8 +163,8 @@ class Exporter {
     const std::string path = parent.path(entry.name);
     if (entry.kind == EntryKind::directory) return write_directory(entry, parent);
     if (const auto room = parent.require_room_below(); !room) return walk_.pass_over(path, room);
-    if (const auto first = first_names_.find(identity_of(entry)); first != first_names_.end())
-      return begin({path, TarEntry::Type::hard_link, 0, entry.mode, entry.modified, first->second});
+    copy_ = levels_.back().copy;
+    if (WICK_TRY(write_if_hard_link(entry, path))) return {};
     if (entry.kind == EntryKind::file) return write_file_or_link(entry, path, parent.directory());
     if (entry.kind == EntryKind::symlink) {
       note_written(entry, path);
@@ -188,7 +204,7 @@ class Exporter {
   Result<void> write_file_or_link(const Entry& file, const std::string& path, const Capability& directory) {
     if (const auto place = places_.of_file(file)) return write_shared(file, path, *place);
     if (!file.capability.allows(directory.rights) && file.capability.allows(kRead)) {
-      lent_.push_back({file, path});
+      lent_.push_back({file, path, copy_});
       return {};
     }
     if (WICK_TRY(write_file(file, path)) && (file.sealed || file.capability.allows(top_rights_)) &&
@@ -198,6 +214,8 @@ class Exporter {
   }
 
   Result<void> write_lent(const Lent& lent) {
+    copy_ = lent.copy;
+    if (WICK_TRY(write_if_hard_link(lent.file, lent.path))) return {};
     if (const auto place = places_.of_file(lent.file)) return write_shared(lent.file, lent.path, *place);
     if (WICK_TRY(write_file(lent.file, lent.path))) tell_of_copy(lent.path);
     return {};
@@ -280,7 +298,8 @@ class Exporter {
   ArchivePlaces places_{client_};
   std::vector<Link> links_;
   std::vector<Lent> lent_;
-  std::map<Identity, std::string> first_names_;  // Of the files that have hard links.
+  size_t copy_ = 0;                                                // That of the name which is being written.
+  std::map<Identity, std::pair<std::string, Check>> first_names_;  // Of the files that have hard links.
   TreeProgress walk_{print_error};
   Progress progress_{loop_};
 };
@@ -297,7 +316,8 @@ Result<void> export_command(Command& command) {
   if (path == "-" && ::isatty(STDOUT_FILENO) != 0)
     command.wrong_usage("name a FILE, or send the output to a pipe");
 
-  return with_target(command, text, [&](Client& client, Names& names, const Target& target) -> Result<void> {
+  return with_target(command, text, [&](Client& client, Names& names, const Target&) -> Result<void> {
+    const Target target = WICK_TRY(named_target(client, text));
     const Entry top = WICK_TRY(names.lookup(target));
     if (top.kind != EntryKind::directory) return fail(Code::not_directory, "it is not a directory");
     // An earlier backup is never written over, since this one may yet fail.

@@ -54,10 +54,12 @@ Result<std::vector<PastEntry>> history_with_nodes(Names& names, const Target& ta
 
 Result<void> restore_at(Command& command, const std::string& text, const std::string& time_text,
                         const std::optional<std::string>& to, bool is_dry_run) {
-  const auto time =
-      read_time(time_text, Duration(std::chrono::system_clock::now().time_since_epoch()).count());
-  if (!time) command.wrong_usage(time.error().message);
-  return with_target(command, text, [&](Client& client, Names& names, const Target& tree) -> Result<void> {
+  const Result<GivenTime> given = read_time(time_text);
+  if (!given) command.wrong_usage(given.error().message);
+  return with_target(command, text, [&](Client& client, Names& names, const Target&) -> Result<void> {
+    const Target tree = WICK_TRY(named_target(client, text));
+    const int64_t time =
+        given->ago ? WICK_TRY(trees::servers_time(client, tree)) - given->ago->count() : given->time;
     Json changes = Json::array();
     std::string lines;
     trees::RestoreAt options{.is_dry_run = is_dry_run, .report = print_error, .remark = print_error};
@@ -66,7 +68,7 @@ Result<void> restore_at(Command& command, const std::string& text, const std::st
       if (is_dry_run && command.json()) changes.push_back({{"action", verb}, {"path", path}});
       if (is_dry_run && !command.json()) lines += fmt::format("{} {}\n", verb, printable(path));
     };
-    const Result<RolledBack> done = trees::restore_at(client, tree, *time, options);
+    const Result<RolledBack> done = trees::restore_at(client, tree, time, options);
     WICK_TRY(write_out(lines));
     if (is_dry_run) return !done ? fail(done.error()) : command.json() ? print_json(changes) : Result<void>();
     return command.json() ? print_json(rolled_back_json(WICK_TRY(done)))
@@ -116,8 +118,7 @@ Result<void> restore_command(Command& command) {
                "with -r: also names that were removed by the programs that made them");
   command.flag("--overwritten", also.overwritten,
                "with --within: also give each file the first version that it lost in that time");
-  command.option("--at", at,
-                 "with -r: make the tree as it was then, such as 2h ago as 2h, or 'yesterday 18:00'");
+  command.option("--at", at, "with -r: make the tree as it was then, such as 2h, or 'yesterday 18:00'");
   command.option("--to", to, "with --at: make it under this new name instead");
   command.flag("--dry-run", is_dry_run, "with --at: only list what would change");
   command.argument("TARGET", text, "the name to bring back");

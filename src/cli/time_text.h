@@ -2,13 +2,21 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "wick/error.h"
+#include "wick/time.h"
 
 namespace wick::cli {
 
-// A duration before `now`, such as 2h, or whatever `date -d` takes. Both times are nanoseconds since 1970.
-Result<int64_t> read_time(const std::string& text, int64_t now);
+struct GivenTime {
+  int64_t time = 0;  // Nanoseconds since 1970.
+  // If it was given as a time ago. This machine's clock may be wrong, so that counts from another.
+  std::optional<Duration> ago = std::nullopt;
+};
+
+// A duration ago, such as 2h, or whatever `date -d` takes, unless that would take a unit for a time zone.
+Result<GivenTime> read_time(const std::string& text);
 
 }  // namespace wick::cli

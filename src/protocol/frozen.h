@@ -25,7 +25,12 @@ constexpr uint64_t live_number(uint64_t frozen) {
 }
 constexpr uint64_t shelf_number(uint64_t directory) { return frozen_number(directory, 0); }
 constexpr bool is_shelf(uint64_t object) { return is_frozen(object) && slot_of(object) == 0; }
+// It is no directory. A change to it stands for one to all the group's frozen directories in the slot.
+constexpr uint64_t whole_slot(GroupId group, uint16_t slot) {
+  return frozen_number(object_number(group, ObjectKind::directory, 0), slot);
+}
 
+static_assert(sequence_of(kRootDirectory) > 0);
 static_assert(kMostGroups <= 64 && is_frozen(frozen_number(kRootDirectory, UINT16_MAX)) &&
               slot_of(frozen_number(kRootDirectory, 0xabcd)) == 0xabcd &&
               live_number(frozen_number(kRootDirectory, UINT16_MAX)) == kRootDirectory);

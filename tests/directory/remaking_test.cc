@@ -115,6 +115,78 @@ TEST(RemakingCases, ARestoreNamesWhatItCannotKnow) {
   });
 }
 
+int64_t mark_time(SimCluster& cluster) {
+  cluster.loop().sleep_for(3s);
+  const int64_t time = cluster.loop().wall_time();
+  cluster.loop().sleep_for(3s);
+  return time;
+}
+
+TEST(RemakingCases, ARestoreTakesTheDirectoryThatThePathLedToThen) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    for (const char* path : {"/removed/shot/renders/beauty", "/renamed/renders/beauty"})
+      must(names.write({names.make(path), {"1"}}, "old"));
+    const Picture then = must(picture_of(names, "/renamed/renders"));
+    const int64_t time = mark_time(cluster);
+    must(names.remove_tree(names.at("/removed/shot")));
+    must(names.rename(names.at("/renamed/renders"), names.at("/renamed/kept")));
+    must(names.write(names.at("/renamed/kept/beauty/1"), "newer"));
+    for (const char* path : {"/removed/shot/renders", "/renamed/renders", "/young"})
+      must(names.write({names.make(path), {"9"}}, "new"));
+    for (const char* path : {"/removed/shot/renders", "/renamed/renders"}) {
+      must(trees::restore_at(names.client(), names.at(path), time, {}));
+      EXPECT_EQ(must(picture_of(names, path)), then) << path;
+    }
+    EXPECT_EQ(must(names.read(names.at("/renamed/kept/beauty/1"))), "newer");
+    EXPECT_CODE(trees::restore_at(names.client(), names.at("/young"), time, {}), Code::not_found);
+    EXPECT_EQ(must(names.read(names.at("/young/9"))), "new");
+  });
+}
+
+TEST(RemakingCases, ARestoreLeavesWhatHasComeByAForgottenMove) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    for (const char* path : {"/show/assets", "/show/props"})
+      must(names.write({names.make(path), {"f"}}, "old"));
+    const int64_t time = mark_time(cluster);
+    must(names.rename(names.at("/show/assets"), names.at("/show/library")));
+    must(names.rename(names.at("/show/props"), {names.make("/show/new/deep"), {"props"}}));
+    const Picture moved = must(picture_of(names, "/show"));
+    must(names.write(names.at("/show/junk"), ""));
+    must(names.forget(names.at("/show"), true));
+    EXPECT_FALSE(trees::restore_at(names.client(), names.at("/show"), time, {}));
+    EXPECT_EQ(must(picture_of(names, "/show")), moved);
+  });
+}
+
+TEST(RemakingCases, ARestoreTakesNoOtherHardLinkForTheEndOfAMove) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    for (const char* path : {"/show/a", "/show/b", "/show/z/y/x"}) names.make(path);
+    const uint64_t serial = must(names.write(names.at("/show/a/one"), "mesh")).serial;
+    must(names.hard_link(names.at("/show/a/one"), serial, names.at("/show/z/y/x/two")));
+    must(names.hard_link(names.at("/show/z/y/x/two"), serial, names.at("/show/z/y/x/three")));
+    const Picture then = must(picture_of(names, "/show"));
+    const int64_t time = mark_time(cluster);
+    must(names.rename(names.at("/show/a/one"), names.at("/show/b/moved")));
+    must(trees::restore_at(names.client(), names.at("/show"), time, {}));
+    EXPECT_EQ(must(picture_of(names, "/show")), then);
+  });
+}
+
+TEST(RemakingCases, ASaveThatIsForgottenUnderItsBackupsNameIsGone) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target scene = names.at("/scene");
+    const Target backup = names.at("/scene1");
+    must(names.write(scene, "secret"));
+    must(names.rename(scene, backup));
+    must(names.write(scene, "clean"));
+    must(names.unlink(backup));
+    EXPECT_EQ(must(names.history(scene, HistoryScope::versions)).size(), 1);
+    must(names.forget(backup));
+    EXPECT_TRUE(must(names.history(scene, HistoryScope::versions)).empty());
+    EXPECT_CODE(names.restore(scene), Code::not_found);
+  });
+}
+
 TEST(RemakingCases, ARollbackKeepsSharesAndGivesNoMoreRightsThanItsCallerHas) {
   with_names([](SimCluster&, NameSpace& names) {
     const Capability renamed = names.make("/show/renamed");

@@ -86,6 +86,27 @@ class Snapshots(MountTest):
         self.assertEqual(self.listing(self.b / "imported"), before)
         self.assertFalse(self.w.lookup(f"{self.name}/imported").sealed)
 
+    def test_the_top_gets_its_mode_back(self):
+        self.a.chmod(0o750)
+        self.w.create_snapshot(self.w.lookup(self.name).capability, "monday")
+        then = time.time()
+        for go_back in (lambda: self.w.roll_back(self.name, "monday"),
+                        lambda: self.w.restore_at(self.name, then)):
+            self.a.chmod(0o777)
+            go_back()
+            self.assertEqual(self.b.stat().st_mode & 0o777, 0o750)
+
+    def test_a_jobs_hard_links_stay_one_file(self):
+        job = self.w.submit(["sh", "-c", "echo x > one; ln one two"], cwd=self.name)
+        self.assertEqual(job.wait(60).status, 0)
+        self.w.create_snapshot(self.name, "monday")
+        shell("rm one two", cwd=self.a)
+        self.w.roll_back(self.name, "monday")
+        self.assertTrue(os.path.samefile(self.b / "one", self.b / "two"))
+        archive = self.cluster.run("export", f"{self.name}/.snapshots/monday").stdout
+        self.cluster.run("import", "-", f"{self.name}/imported", input=archive)
+        self.assertTrue(os.path.samefile(self.b / "imported/one", self.b / "imported/two"))
+
     def test_a_tree_as_it_was_at_a_time(self):
         before = self.listing(self.b)
         then = time.time()
@@ -102,6 +123,24 @@ class Snapshots(MountTest):
         for too_early in ("3 days ago", "72h"):
             self.assertIn("not go back", self.cluster.error("restore", "-r", "--at", too_early, self.name))
         self.cluster.run("restore", "-r", "--at", "$(touch x)", self.name, status=2)
+
+    def test_a_time_is_read_as_it_was_meant_or_refused(self):
+        for unclear in ("1w", "10M", "2 y", "1w2d", "10"):
+            self.cluster.run("restore", "-r", "--at", unclear, "--dry-run", self.name, status=2)
+        for long_ago in ("72h ", "72h ago"):
+            self.assertIn("not go back", self.cluster.error("restore", "-r", "--at", long_ago, self.name))
+
+    def test_a_mount_that_is_inside_it_reads_nothing_after_its_removal(self):
+        self.w.create_snapshot(self.name, "monday")
+        shell("ls -R .snapshots/monday", cwd=self.b)
+        inside = os.open(self.b / ".snapshots/monday", os.O_RDONLY)
+        self.addCleanup(os.close, inside)
+        self.w.remove_snapshot(self.name, "monday")
+        for path in ("scene", "shot/frames/1"):
+            with self.assertRaises(OSError):
+                os.close(os.open(path, os.O_RDONLY, dir_fd=inside))
+        with self.assertRaises(OSError):
+            os.listdir(inside)
 
     def grow(self, log):
         log.write("line\n")

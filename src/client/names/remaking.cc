@@ -1,18 +1,23 @@
-// First the directories are put in their places, from the top down. One that is still in the tree, or in its
-// parent's history, is used again, so that links to it go on working. Then each gets its other names.
+// First the directories are put in their places, from the top down. They are found by number. One that is
+// still in the tree, or was last removed from it, is used again, so that links to it go on working. One that
+// has left the tree is never touched, but made anew. Then each gets its other names.
 #include "client/names/remaking.h"
 
 #include <fmt/chrono.h>
 
+#include <bit>
 #include <deque>
 #include <map>
 #include <unordered_map>
 
+#include "client/names/endings.h"
+#include "client/names/name_calls.h"
 #include "client/names/scaffold.h"
+#include "client/names/snapshot_calls.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
+#include "protocol/crossing.h"
 #include "protocol/frozen.h"
-#include "wick/service.h"
 
 namespace wick {
 namespace {
@@ -33,9 +38,13 @@ bool has_attributes_of(const Entry& present, const Entry& past) {
 }
 
 // A file that has been revoked since keeps its new capability. The past shows no rights beyond `seen`.
-bool is_the_same_thing(const Entry& present, const Entry& past, Rights seen) {
-  if (present.kind != past.kind || present.home) return false;
+bool is_the_same_thing(const ListedEntry& present, const ListedEntry& past, Rights seen) {
+  if (present.kind != past.kind || present.home || present.is_outdated != past.is_outdated) return false;
+  // All the names of a file have one mode and time, and some may be outside the tree.
+  if (present.links >= kSeveralNames && !has_attributes_of(present, past)) return false;
   if (past.kind == EntryKind::symlink) return present.content == past.content;
+  // A hard link gets the rights of the name from which it is made.
+  if (past.links >= kSeveralNames) seen = past.capability.rights;
   return present.capability.same_object(past.capability) &&
          (present.capability.rights & seen) == past.capability.rights;
 }
@@ -45,6 +54,22 @@ NameChange making(const Entry& past) {
   if (past.kind == EntryKind::symlink) change.action = NameChange::Symlink{past.content};
   return change;
 }
+
+bool is_link(const Entry& entry) {
+  return !entry.home && (entry.kind == EntryKind::directory || entry.kind == EntryKind::other);
+}
+
+// A job saves each name of a new file on its own, so only the link set says that they are one file.
+std::pair<uint64_t, uint64_t> file_of(const Entry& entry) {
+  return {entry.serial, entry.link_set != 0 ? entry.link_set : entry.capability.object};
+}
+
+StoredEntry stored_as(const Entry& entry, const PastDirectory& past, const Capability& directory) {
+  const auto found = past.elsewhere.find(entry.name);
+  return found != past.elsewhere.end() ? found->second : StoredEntry{directory, entry.name, entry.version};
+}
+
+std::string aside_name(uint64_t directory) { return fmt::format(".wick-aside-{:x}", directory); }
 
 class Remaker {
  public:
@@ -61,10 +86,12 @@ class Remaker {
       levels.push_back(folders_.size());
     }
     if (top) WICK_TRY(find_homes(Branch(*top, ".")));
+    if (top && !options_.is_copy && !options_.is_dry_run) WICK_TRY(find_removed_homes(*top));
     for (size_t level = 1; level + 1 < levels.size(); ++level) {
       WICK_TRY(for_folders(levels[level], levels[level + 1], &Remaker::move_into_place, 1));
       WICK_TRY(for_folders(levels[level], levels[level + 1], &Remaker::make_if_missing));
     }
+    spare_what_has_no_place();
     WICK_TRY(for_folders(0, folders_.size(), &Remaker::fill));
     for (const auto& [serial, names] : hard_links_) WICK_TRY(link_together(names));
     if (!options_.is_dry_run) WICK_TRY(for_folders(0, folders_.size(), &Remaker::set_time));
@@ -80,6 +107,7 @@ class Remaker {
     std::optional<Capability> live = std::nullopt;
     bool is_passed_over = false;
     std::optional<int64_t> modified = std::nullopt;
+    StoredEntry stored = {};
   };
   // A directory of the present.
   struct Home {
@@ -87,10 +115,15 @@ class Remaker {
     Entry entry;
     bool is_used = false;
   };
-  struct LinkedName {
+  // A name of the past.
+  struct Name {
     const Folder* folder = nullptr;
-    Entry past;
-    std::optional<Entry> present;
+    ListedEntry past;
+    StoredEntry stored;
+    std::optional<ListedEntry> present = std::nullopt;
+
+    Target target() const { return {*folder->live, {past.name}}; }
+    std::string path() const { return folder->path + "/" + past.name; }
   };
 
   // A folder that fails is left as it is, with all that is below it.
@@ -119,9 +152,12 @@ class Remaker {
     PastDirectory listed = WICK_TRY(past_(folder.past.capability));
     folder.modified = listed.modified;
     for (Entry& entry : listed.entries) {
+      if (is_link(entry) && entry.capability.rights == 0)
+        withheld_.emplace(entry.serial, entry.capability.object);
       if (!entry.home || is_scaffold(entry) || wanted_.contains(identity_of(entry))) continue;
       std::string path = folder.path + "/" + entry.name;
       Folder& child = folders_.emplace_back(Folder{std::move(entry), &folder, std::move(path)});
+      child.stored = stored_as(child.past, listed, folder.past.capability);
       wanted_[identity_of(child.past)] = &child;
     }
     return {};
@@ -139,9 +175,40 @@ class Remaker {
     });
   }
 
-  void note_home(const Capability& parent, const Entry& entry) {
-    homes_[identity_of(entry)] = {parent, entry};
+  Result<void> find_removed_homes(const Capability& top) {
+    const auto is_there = [&](const Folder& folder) {
+      return folder.parent == nullptr || homes_.contains(identity_of(folder.past));
+    };
+    if (std::ranges::all_of(folders_, is_there)) return {};
+    std::vector<Capability> directories{top};
+    if (options_.former_top) directories.push_back(*options_.former_top);
+    for (const auto& [object, home] : homes_) {
+      if (is_own_tree(home.entry)) directories.push_back(home.entry.capability);
+    }
+    return parallel_for(client_.session.loop(), directories.size(), kAtOnce,
+                        [&](size_t index) { return removed_.search(directories[index], true); });
+  }
+
+  Home& note_home(const Capability& parent, const Entry& entry) {
     at_name_[{parent.object, entry.name}] = identity_of(entry);
+    return homes_[identity_of(entry)] = {parent, entry};
+  }
+
+  // Nothing is removed that could not be put where it was.
+  void spare_what_has_no_place() {
+    std::vector<PlaceOfName> places(options_.spared.begin(), options_.spared.end());
+    for (const Folder& folder : folders_) {
+      const auto home = homes_.find(identity_of(folder.past));
+      if (!folder.live && home != homes_.end() && folder.is_passed_over)
+        places.emplace_back(home->second.parent.object, home->second.entry.name);
+    }
+    for (PlaceOfName& place : places) {
+      while (spared_.insert(place).second) {
+        const auto home = homes_.find(place.first);
+        if (home != homes_.end() && !home->second.is_used)
+          place = {home->second.parent.object, home->second.entry.name};
+      }
+    }
   }
 
   Result<void> move(Home& home, const Capability& into, const std::string& name) {
@@ -164,79 +231,133 @@ class Remaker {
   // Its parent is in place, and so are all of that one's ancestors, so no move can make a loop.
   Result<void> move_into_place(Folder& folder) {
     const Capability parent = folder.parent->live.value_or(Capability());
+    // Whoever spared the name has said so.
+    folder.is_passed_over = options_.spared.contains({parent.object, folder.past.name});
+    if (folder.is_passed_over) return {};
     const auto at_name = at_name_.find({parent.object, folder.past.name});
     Home* occupant = at_name == at_name_.end() ? nullptr : &homes_.at(at_name->second);
-    const auto found = homes_.find(identity_of(folder.past));
+    const uint64_t identity = identity_of(folder.past);
+    const auto found = homes_.find(identity);
     Home* home =
         found != homes_.end() && found->second.entry.sealed == folder.past.sealed ? &found->second : nullptr;
-    if (home == nullptr && occupant != nullptr && !wanted_.contains(identity_of(occupant->entry)) &&
-        !occupant->entry.sealed && !folder.past.sealed)
-      home = occupant;
+    if (home == nullptr && occupant != nullptr) {
+      const Target aside{parent, {aside_name(identity)}};
+      if (const auto revived = WICK_TRY(removed_.revive(identity, folder.past.sealed, aside, progress_))) {
+        home = &note_home(parent, *revived);
+      } else if (!wanted_.contains(identity_of(occupant->entry)) && !occupant->entry.sealed &&
+                 !folder.past.sealed && occupant->entry.capability.allows(folder.past.capability.rights)) {
+        // It may be the one that an earlier run has made.
+        home = occupant;
+      }
+    }
     // It may yet be wanted elsewhere, or hold what is. Otherwise it goes when its parent is filled.
     if (occupant != nullptr && occupant != home)
-      WICK_TRY(move(*occupant, parent, fmt::format(".wick-aside-{:x}", identity_of(occupant->entry))));
+      WICK_TRY(move(*occupant, parent, aside_name(identity_of(occupant->entry))));
     if (home == nullptr) return {};
     if (home != occupant) {
       goes_ahead("restore", folder.path);
       WICK_TRY(clear_name(parent, folder.past.name));
       WICK_TRY(move(*home, parent, folder.past.name));
     }
-    home->is_used = true;
-    folder.live = home->entry.capability;
-    return {};
+    return settle_in(folder, *home);
   }
 
   Result<void> make_if_missing(Folder& folder) {
     if (folder.live || !goes_ahead("restore", folder.path)) return {};
     const Target target{folder.parent->live.value(), {folder.past.name}};
     WICK_TRY(clear_name(target.start, folder.past.name));
-    const bool is_same_parent = target.start.object == identity_of(folder.parent->past);
-    Result<Entry> made =
-        is_same_parent ? progress_.note(names_.restore(target, folder.past.version)) : fail(Code::not_found);
-    if (!made && spoils_one_name(made.error())) {
-      made = progress_.note(folder.past.sealed ? trees::seal(client_, {folder.past.capability}, target)
-                                               : names_.mkdir(target, attributes_of(folder.past)));
+    std::optional<Entry> made =
+        WICK_TRY(removed_.revive(identity_of(folder.past), folder.past.sealed, target, progress_));
+    if (!made) {
+      made =
+          WICK_TRY(progress_.note(folder.past.sealed ? trees::seal(client_, {folder.past.capability}, target)
+                                                     : names_.mkdir(target, attributes_of(folder.past))));
     }
-    note_home(target.start, WICK_TRY(made));
-    homes_.at(identity_of(*made)).is_used = true;
-    folder.live = made->capability;
+    return settle_in(folder, note_home(target.start, *made));
+  }
+
+  Result<void> settle_in(Folder& folder, Home& home) {
+    home.is_used = true;
+    const Result<void> widened = give_rights_back(folder, home.entry);
+    folder.live = home.entry.capability;
+    return progress_.pass_over(folder.path, widened);
+  }
+
+  // A move by somebody with fewer rights has taken the others away.
+  Result<void> give_rights_back(const Folder& folder, Entry& home) {
+    const auto lacks_rights = [&] { return !home.capability.allows(folder.past.capability.rights); };
+    if (identity_of(home) != identity_of(folder.past) || !lacks_rights() || options_.is_dry_run) return {};
+    // Only its parent may have lacked them.
+    home = WICK_TRY(names_.lookup({*folder.parent->live, {home.name}}));
+    if (lacks_rights() && goes_ahead("restore", folder.path))
+      home = WICK_TRY(progress_.note(put_back(client_, *folder.parent->live, home.name, {folder.stored})));
     return {};
   }
 
-  // A link into the tree follows its directory, if that has had to be made anew.
-  Result<void> redirect(Entry& link) {
+  Result<Entry> put_name_back(const Name& name, const std::optional<Capability>& leads_to = std::nullopt) {
+    return progress_.note(put_back(client_, *name.folder->live, name.past.name,
+                                   {name.stored, attributes_of(name.past), leads_to}));
+  }
+
+  // A link into the tree follows its directory, if that has had to be made anew. True if that is done.
+  Result<bool> redirect(Name& name) {
+    ListedEntry& link = name.past;
     const auto found = link.kind == EntryKind::directory ? wanted_.find(identity_of(link)) : wanted_.end();
     if (found == wanted_.end() || !found->second->live || found->second->live->same_object(link.capability))
-      return {};
+      return false;
     const Capability& directory = *found->second->live;
-    link.capability = WICK_TRY(object::restrict(
-        client_.session.kernel(), directory, directory.rights & link.capability.rights, client_.deadline()));
-    return {};
+    ListedEntry followed = link;
+    followed.capability = directory;
+    followed.capability.rights &= link.capability.rights;
+    if (name.present && is_the_same_thing(*name.present, followed, name.folder->past.capability.rights)) {
+      link = std::move(followed);
+      return false;
+    }
+    if (!options_.is_dry_run) {
+      if (name.present && name.present->home) {
+        WICK_TRY(remove_tree(name.target()));
+        name.present.reset();
+        ++changed_;
+      }
+      const Result<Entry> made = put_name_back(name, directory);
+      // One that has been revoked stays dead, and a share stays with its directory if that still exists.
+      if (!made && (made.error().code == Code::bad_capability ||
+                    (made.error().code == Code::denied && name_calls::describe(client_, link.capability))))
+        return false;
+      WICK_TRY(made);
+    }
+    goes_ahead("restore", name.path());
+    return true;
   }
 
   Result<void> fill(Folder& folder) {
     if (folder.past.sealed) return {};
     PastDirectory past = WICK_TRY(past_(folder.past.capability));
-    std::map<std::string, Entry> present;
+    const auto stays = [&](const Entry& entry) {
+      return is_scaffold(entry) || past.unknown.contains(entry.name) ||
+             (folder.live && spared_.contains({folder.live->object, entry.name}));
+    };
+    std::map<std::string, ListedEntry> present;
     if (folder.live) {
-      WICK_TRY(names_.list({*folder.live}, [&](const Entry& entry) -> Result<void> {
-        if (!is_scaffold(entry) && !past.unknown.contains(entry.name)) present.emplace(entry.name, entry);
-        return {};
-      }));
+      for (const ListedEntry& entry : WICK_TRY(list_all(client_, *folder.live))) {
+        if (!stays(entry)) present.emplace(entry.name, entry);
+      }
     }
     std::vector<NameChange> changes;
-    for (Entry& entry : past.entries) {
-      if (is_scaffold(entry)) continue;
-      std::optional<Entry> now;
-      if (auto node = present.extract(entry.name)) now = std::move(node.mapped());
-      WICK_TRY(
-          progress_.pass_over(folder.path + "/" + entry.name, plan(folder, entry, std::move(now), changes)));
+    for (ListedEntry& entry : past.entries) {
+      if (stays(entry)) continue;
+      Name name{.folder = &folder, .past = {}, .stored = stored_as(entry, past, folder.past.capability)};
+      name.past = std::move(entry);
+      if (auto node = present.extract(name.past.name)) name.present = std::move(node.mapped());
+      WICK_TRY(progress_.pass_over(name.path(), plan(name, changes)));
     }
     for (const auto& [name, entry] : present) {
       const std::string path = folder.path + "/" + name;
       // A dry run has not moved it.
       const auto home = entry.home ? homes_.find(identity_of(entry)) : homes_.end();
-      if ((home != homes_.end() && home->second.is_used) || !goes_ahead("remove", path)) continue;
+      if ((home != homes_.end() && home->second.is_used) ||
+          withheld_.contains({entry.serial, entry.capability.object}) || !goes_ahead("remove", path))
+        continue;
       if (entry.home) WICK_TRY(progress_.pass_over(path, remove_tree({*folder.live, {name}})));
       if (!entry.home) changes.push_back({name, Removal::any});
     }
@@ -253,32 +374,68 @@ class Remaker {
     return removed;
   }
 
-  Result<void> plan(const Folder& folder, Entry& past, std::optional<Entry> present,
-                    std::vector<NameChange>& changes) {
-    const std::string path = folder.path + "/" + past.name;
-    if (!past.home && past.kind != EntryKind::symlink && past.kind != EntryKind::file &&
-        past.capability.rights == 0) {
+  Result<void> plan(Name& name, std::vector<NameChange>& changes) {
+    const ListedEntry& past = name.past;
+    std::optional<ListedEntry>& present = name.present;
+    if (is_link(past) && past.capability.rights == 0) {
       if (present && present->capability.same_object(past.capability)) return {};
-      return fail(Code::denied, "it is a link, which only whoever took the snapshot can bring back");
+      return fail(
+          Code::denied,
+          "it is a link, which only the founder can bring back, or whoever took the snapshot if nobody "
+          "else has taken the link away");
     }
-    if (!past.home) WICK_TRY(redirect(past));
+    if (!past.home && WICK_TRY(redirect(name))) return {};
     const bool is_in_place =
-        present && (past.home ? present->home
-                              : is_the_same_thing(*present, past, folders_.front().past.capability.rights));
-    if (is_in_place && !has_attributes_of(*present, past) && goes_ahead("restore", path))
+        present &&
+        (past.home ? present->home : is_the_same_thing(*present, past, name.folder->past.capability.rights));
+    if (is_in_place && !has_attributes_of(*present, past) && goes_ahead("restore", name.path()))
       changes.push_back({past.name, NameChange::SetAttributes{}, attributes_of(past)});
     if (past.home) return {};
-    if (!is_in_place && !goes_ahead("restore", path)) return {};
+    if (!is_in_place && !goes_ahead("restore", name.path())) return {};
     if (options_.is_dry_run) return {};
-    if (!is_in_place && present && present->kind == EntryKind::directory)
-      WICK_TRY(remove_tree({*folder.live, {past.name}}));
+    // One link takes another's place in a single change, so the present one stays if that is refused.
+    if (!is_in_place && present && present->kind == EntryKind::directory && (present->home || !is_link(past)))
+      WICK_TRY(remove_tree(name.target()));
     if (past.links >= kSeveralNames) {
-      hard_links_[{past.serial, past.capability.object}].push_back(
-          {&folder, past, is_in_place ? std::move(present) : std::nullopt});
-    } else if (!is_in_place) {
+      if (!is_in_place) present.reset();
+      hard_links_[file_of(past)].push_back(name);
+    } else if (!is_in_place && is_plain(name)) {
       changes.push_back(making(past));
+    } else if (!is_in_place) {
+      WICK_TRY(make(name));
     }
     return {};
+  }
+
+  static bool needs_no_other_grant(const Name& name) {
+    const GrantId grant = name.past.capability.grant;
+    return grant == GrantId::none || grant == name.folder->live->grant;
+  }
+
+  // Whether `making` gives all that the stored entry would.
+  static bool is_plain(const Name& name) {
+    return !is_link(name.past) && !name.past.is_outdated && needs_no_other_grant(name);
+  }
+
+  // A link to what the caller sees would end with all that the caller came through.
+  Result<Entry> make(const Name& name) {
+    const Capability& into = *name.folder->live;
+    if (!is_plain(name) &&
+        check_crossing(name.stored.directory, into, sequence_of(client_.login.file_pass.object)))
+      return put_name_back(name);
+    if (needs_no_other_grant(name)) {
+      const NameChange change = making(name.past);
+      return WICK_TRY(progress_.note(names_.change(into, {&change, 1}))).at(0);
+    }
+    if (name.past.kind == EntryKind::file) return copy_file(name);
+    return fail(Code::denied,
+                "it is a link, which would end there with your own access; `wick ln` makes one");
+  }
+
+  Result<Entry> copy_file(const Name& name) {
+    const File original = name.past.file();
+    const std::unique_ptr<Draft> draft = Files(client_).draft(&original);
+    return progress_.note(names_.save(name.target(), WICK_TRY(draft->upload()), attributes_of(name.past)));
   }
 
   // One batch, or if some name is at fault, one by one.
@@ -291,25 +448,27 @@ class Remaker {
     return {};
   }
 
-  Result<void> link_together(std::vector<LinkedName> names) {
-    std::ranges::partition(names, [](const LinkedName& each) { return each.present.has_value(); });
-    const auto target_of = [](const LinkedName& each) {
-      return Target{*each.folder->live, {each.past.name}};
-    };
-    const LinkedName* first = nullptr;
-    const auto link = [&](LinkedName& each) -> Result<void> {
-      const Target target = target_of(each);
+  Result<void> link_together(std::vector<Name> names) {
+    // The others are linked from the first, and so get no more rights than it has.
+    std::ranges::stable_sort(names, std::greater(), [](const Name& each) {
+      return std::pair(std::popcount(each.past.capability.rights), each.present.has_value());
+    });
+    if (!names.front().present) {
+      for (Name& each : names) each.present.reset();
+    }
+    const Name* first = nullptr;
+    const auto link = [&](Name& each) -> Result<void> {
+      const Target target = each.target();
       if (first == nullptr) {
-        const NameChange change = making(each.past);
-        each.present = WICK_TRY(progress_.note(names_.change(target.start, {&change, 1}))).at(0);
+        each.present = ListedEntry{WICK_TRY(make(each))};
         return {};
       }
       WICK_TRY(clear_name(target.start, each.past.name));
-      WICK_TRY(progress_.note(names_.hard_link(target_of(*first), first->present->serial, target)));
+      WICK_TRY(progress_.note(names_.hard_link(first->target(), first->present->serial, target)));
       return {};
     };
-    for (LinkedName& each : names) {
-      if (!each.present) WICK_TRY(progress_.pass_over(each.folder->path + "/" + each.past.name, link(each)));
+    for (Name& each : names) {
+      if (!each.present) WICK_TRY(progress_.pass_over(each.path(), link(each)));
       if (first == nullptr && each.present) first = &each;
     }
     return {};
@@ -331,9 +490,13 @@ class Remaker {
   TreeProgress unheard_;
   std::deque<Folder> folders_;  // By depth.
   std::unordered_map<uint64_t, const Folder*> wanted_;
-  std::unordered_map<uint64_t, Home> homes_;
-  std::map<std::pair<uint64_t, std::string>, uint64_t> at_name_;
-  std::map<std::pair<uint64_t, uint64_t>, std::vector<LinkedName>> hard_links_;  // By serial and file.
+  std::map<uint64_t, Home> homes_;
+  std::map<PlaceOfName, uint64_t> at_name_;
+  RemovedHomes removed_{client_};
+  std::set<PlaceOfName> spared_;
+  // The serials and objects of links that cannot be brought back, and so keep the names that they have.
+  std::set<std::pair<uint64_t, uint64_t>> withheld_;
+  std::map<std::pair<uint64_t, uint64_t>, std::vector<Name>> hard_links_;  // By `file_of`.
   uint64_t changed_ = 0;
 };
 
@@ -345,15 +508,26 @@ Result<uint64_t> remake_tree(const Client& client, const PastTree& past, const C
   return Remaker(client, past, progress, options).run(past_top, top);
 }
 
+Result<uint64_t> remake_top(const Client& client, const Target& tree, const Entry& top, uint32_t mode,
+                            TreeProgress& progress, const RemakeOptions& options) {
+  if (!top.home || top.mode == mode) return 0;
+  if (options.tell) options.tell("restore", ".");
+  if (options.is_dry_run) return 1;
+  const auto set =
+      progress.note(Names(client).set_attributes(tree, {.if_version = top.version, .mode = mode}));
+  if (!set) WICK_TRY(progress.pass_over(".", set.error()));
+  return set ? 1 : 0;
+}
+
 Result<RolledBack> with_way_back(const Client& client, const Target& tree, TreeProgress& progress,
                                  const std::function<Result<uint64_t>()>& remake) {
   constexpr int kMostInASecond = 100;
   Snapshots snapshots(client);
   const std::time_t now = client.session.loop().wall_time() / std::nano::den;
   const std::string stem = fmt::format("undo-{:%Y-%m-%d-%H%M%S}", fmt::gmtime(now));
-  Result<Snapshot> taken = snapshots.create(tree, stem);
+  Result<Snapshot> taken = take_snapshot(client, tree, stem, true);
   for (int number = 2; !taken && taken.error().code == Code::exists && number <= kMostInASecond; ++number)
-    taken = snapshots.create(tree, fmt::format("{}-{}", stem, number));
+    taken = take_snapshot(client, tree, fmt::format("{}-{}", stem, number), true);
   const std::string undo = WICK_TRY(progress.note(std::move(taken))).name;
   const Result<uint64_t> changed = remake();
   const bool is_needless = changed && *changed == 0 && snapshots.remove(tree, undo);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/snapshot.wick.h"
-#include "wick/names.h"
+#include "wick/snapshots.h"
 
 namespace wick {
 
@@ -22,6 +22,8 @@ Result<Reply> ask_about_snapshots(const Client& client, const Capability& direct
   return fail(Code::unavailable, "this needs release 0.6.0 on every server: finish the upgrade");
 }
 
+// As `Snapshots::create`. A rollback's way back may pass the limits on snapshots.
+Result<Snapshot> take_snapshot(const Client& client, const Target& tree, std::string_view name, bool is_undo);
 // The top of one of the directory's snapshots, as in `StillTree::hold`.
 Result<Capability> unsealed_top(const Client& client, const Capability& directory, std::string_view name);
 

@@ -1,11 +1,13 @@
 #include "wick/snapshots.h"
 
+#include "client/names/endings.h"
 #include "client/names/fence_check.h"
 #include "client/names/name_calls.h"
 #include "client/names/past_versions.h"
 #include "client/names/remaking.h"
 #include "client/names/shelves.h"
 #include "client/names/snapshot_calls.h"
+#include "client/names/snapshot_hold.h"
 
 namespace wick {
 namespace {
@@ -31,6 +33,18 @@ Result<Snapshot> snapshot_from(proto::SnapshotInfo&& info) {
                   info.scheduled()};
 }
 
+// The present one, for a snapshot of 0.5.0. That release did not always know the top's mode.
+Result<uint32_t> mode_in_snapshot(const Client& client, const Entry& top, std::string_view name) {
+  const proto::SnapshotList list =
+      WICK_TRY(ask_about_snapshots(client, top.capability, &DirectorySnapshotsStub::list, proto::Nothing()));
+  for (const proto::SnapshotInfo& each : list.snapshots()) {
+    if (each.entry().name() != name || each.entry().mode() == top.mode) continue;
+    const HistoryBounds bounds = WICK_TRY(each_ending(client, top.capability, INT64_MAX, [](auto&&...) {}));
+    if (each.entry().changed() >= bounds.kinds_since) return each.entry().mode();
+  }
+  return top.mode;
+}
+
 }  // namespace
 
 Result<std::optional<Entry>> open_shelf(const Client& client, const Capability& directory) {
@@ -50,15 +64,21 @@ Result<Capability> unsealed_top(const Client& client, const Capability& director
           .capability());
 }
 
-Result<Snapshot> Snapshots::create(const Target& tree, std::string_view name) {
+Result<Snapshot> take_snapshot(const Client& client, const Target& tree, std::string_view name,
+                               bool is_undo) {
   WICK_TRY(check_name(name));
-  const Entry top = WICK_TRY(top_to_change(client_, tree));
+  const Entry top = WICK_TRY(top_to_change(client, tree));
   proto::SnapshotRequest request;
-  *request.mutable_origin() = name_calls::origin_of(client_);
+  *request.mutable_origin() = name_calls::origin_of(client);
   request.set_name(std::string(name));
   request.set_mode(top.mode);
+  request.set_is_undo(is_undo);
   return snapshot_from(
-      WICK_TRY(ask_about_snapshots(client_, top.capability, &DirectorySnapshotsStub::create, request)));
+      WICK_TRY(ask_about_snapshots(client, top.capability, &DirectorySnapshotsStub::create, request)));
+}
+
+Result<Snapshot> Snapshots::create(const Target& tree, std::string_view name) {
+  return take_snapshot(client_, tree, name, false);
 }
 
 Result<SnapshotList> Snapshots::list(const Target& tree) {
@@ -85,20 +105,23 @@ Result<void> Snapshots::remove(const Target& tree, std::string_view name) {
 
 Result<RolledBack> Snapshots::roll_back(const Target& tree, std::string_view name,
                                         const std::function<void(std::string_view)>& report) {
-  const Capability top = WICK_TRY(top_to_change(client_, tree)).capability;
+  const Entry home = WICK_TRY(top_to_change(client_, tree));
+  const Capability& top = home.capability;
+  SnapshotHold hold = WICK_TRY(SnapshotHold::take(client_, top, name));
   const Capability past_top = WICK_TRY(unsealed_top(client_, top, name));
   const PastTree past = [&](const Capability& directory) -> Result<PastDirectory> {
-    Names names(client_);
-    PastDirectory listed{.modified = WICK_TRY(names.directory_time(directory))};
-    WICK_TRY(names.list({directory}, [&](const Entry& entry) -> Result<void> {
-      listed.entries.push_back(entry);
-      return {};
-    }));
-    return listed;
+    return PastDirectory{.entries = WICK_TRY(list_all(client_, directory)),
+                         .modified = WICK_TRY(Names(client_).directory_time(directory))};
   };
   TreeProgress progress(report);
-  return with_way_back(client_, {top}, progress,
-                       [&] { return remake_tree(client_, past, past_top, top, progress); });
+  const uint32_t mode = WICK_TRY(mode_in_snapshot(client_, home, name));
+  return with_way_back(client_, {top}, progress, [&]() -> Result<uint64_t> {
+    uint64_t changed = WICK_TRY(remake_top(client_, tree, home, mode, progress));
+    changed += WICK_TRY(remake_tree(client_, past, past_top, top, progress));
+    // After an error it must still be there, for the rollback to be run again.
+    hold.let_go();
+    return changed;
+  });
 }
 
 Result<void> Snapshots::schedule(const Target& tree, const std::optional<SnapshotSchedule>& schedule) {

@@ -20,6 +20,8 @@ Entry StillTree::hold(const Target& tree, Entry top) {
   if (is_frozen(top.capability.object) && tree.names.size() >= 2 && tree.names.end()[-2] == kShelfName) {
     const auto directory = name_calls::resolve_directory(client_, tree.start,
                                                          std::span(tree.names).first(tree.names.size() - 2));
+    if (auto held = directory ? SnapshotHold::take(client_, *directory, top.name) : fail(directory.error()))
+      held_.emplace(*std::move(held));
     const auto unsealed = directory ? unsealed_top(client_, *directory, top.name) : directory;
     top.sealed = !unsealed || !unsealed->same_object(top.capability);
     if (!top.sealed) top.capability = *unsealed;
@@ -47,6 +49,8 @@ Result<Capability> StillTree::borrow(const Capability& top, Instant deadline) {
 
 void StillTree::let_go() {
   renewing_.cancel();
+  if (held_) held_->let_go();
+  held_.reset();
   if (!borrowed_) return;
   std::ignore = DirectorySnapshotsStub(client_.session.kernel())
                     .give_back(*std::exchange(borrowed_, std::nullopt), {},

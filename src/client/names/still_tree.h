@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "client/names/snapshot_hold.h"
 #include "wick/names.h"
 #include "wick/threads.h"
 
@@ -24,6 +25,7 @@ class StillTree {
  private:
   Client client_;
   std::optional<Capability> borrowed_;
+  std::optional<SnapshotHold> held_;
   Threads renewing_;
 };
 

@@ -7,10 +7,11 @@
 #include <map>
 #include <unordered_map>
 
+#include "client/names/endings.h"
 #include "client/names/name_calls.h"
+#include "client/names/past_paths.h"
 #include "client/names/remaking.h"
 #include "client/names/scaffold.h"
-#include "client/names/snapshot_calls.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
 
@@ -50,18 +51,57 @@ class TreeAtTime {
     return found->second.past;
   }
 
+  // What has come by a move of which the history has no first half may be from a name that stays as it is.
+  // Removing it would leave the tree with neither name.
+  Result<std::set<PlaceOfName>> spare_strays() {
+    std::set<PlaceOfName> strays;
+    for (const auto& [identity, thing] : things_) {
+      if (thing.was_in_tree || !(has_gaps_ || was_under_way(thing))) continue;
+      const auto is_late = [&](int64_t time) { return time > time_; };
+      const auto is_explained = [&](const Departure& each) {
+        return each.time > time_ && !directories_.at(each.from.first).gaps.contains(each.from.second);
+      };
+      if (std::ranges::count_if(thing.arrivals, is_late) <=
+          std::ranges::count_if(thing.departures, is_explained))
+        continue;
+      for (const PlaceOfName& place : thing.places) {
+        const Directory& directory = directories_.at(place.first);
+        if (!directory.recent.contains(place.second) || directory.gaps.contains(place.second) ||
+            !strays.insert(place).second)
+          continue;
+        WICK_TRY(leave(directory.path, place.second, "it has been moved here from a name that is not known"));
+      }
+    }
+    return strays;
+  }
+
  private:
   using Identity = std::pair<uint64_t, uint64_t>;  // An object, if it has one, and a serial.
 
   // What became of the version that a name had.
   struct Event {
-    Entry entry;
+    ListedEntry entry;
     Identity identity;
     int64_t ended = 0;
     bool left_directory = false;
   };
+  struct Departure {
+    PlaceOfName from;
+    int64_t time = 0;
+  };
+  // A file, directory or link that has changed about the time or since.
+  struct Thing {
+    std::optional<ListedEntry> entry;  // One that has its capability, and where that is.
+    StoredEntry stored;
+    std::vector<int64_t> arrivals;
+    std::vector<Departure> departures;
+    std::set<PlaceOfName> places;  // Those that it has come to since the time.
+    bool was_in_tree = false;
+  };
   struct Directory {
+    std::string path;  // Where it was found.
     PastDirectory past;
+    std::set<std::string> recent;  // Its present names that have changed since the time.
     std::vector<Event> events;
     std::map<std::string, std::string_view> gaps;  // By name: why nobody knows.
     std::vector<std::string> close_calls;          // These moved away just before the time.
@@ -78,6 +118,7 @@ class TreeAtTime {
     const auto [place, is_new] = directories_.try_emplace(branch.directory().object);
     if (!is_new) return {};
     Directory& directory = place->second;
+    directory.path = branch.path();
     std::vector<Entry> homes;
     if (const Result<void> listed = read_one(branch.directory(), directory, homes); !listed) {
       // It matters only if the directory was in the tree then.
@@ -90,56 +131,119 @@ class TreeAtTime {
 
   Result<void> read_one(const Capability& capability, Directory& directory, std::vector<Entry>& homes) {
     // The names are listed first, so that whatever changes meanwhile is in the history.
-    std::vector<Entry> present;
-    const Result<void> listed = Names(client_).list({capability}, [&](const Entry& entry) -> Result<void> {
-      present.push_back(entry);
-      return {};
-    });
-    if (!listed && listed.error().code != Code::not_found) return listed;
+    Result<std::vector<ListedEntry>> listed = list_all(client_, capability);
+    if (!listed && listed.error().code != Code::not_found) return fail(listed.error());
+    std::vector<ListedEntry> present = std::move(listed).value_or(std::vector<ListedEntry>());
+    std::vector<std::pair<proto::Endings::Ending, ListedEntry>> endings;
+    const HistoryBounds bounds =
+        WICK_TRY(each_ending(client_, capability, since(), [&](const auto& ending, ListedEntry entry) {
+          endings.emplace_back(ending, std::move(entry));
+        }));
+    if (time_ < bounds.whole_since)
+      return fail(Code::unavailable,
+                  "the history does not go back that far, or not in this release; a snapshot may");
+    const auto arrived = WICK_TRY(find_arrivals(capability, present));
     std::set<std::string> decided;
-    const auto note_thing = [&](const Entry& entry) {
-      if (entry.changed > time_ - kLongestMove.count()) things_.insert_or_assign(identity_of(entry), entry);
+    const auto note_version = [&](const Identity& identity, const Entry& entry, bool is_moved_in) {
+      if (entry.changed <= since()) return;
+      Thing& thing = things_[identity];
+      if (is_moved_in || entry.changed < bounds.kinds_since) thing.arrivals.push_back(entry.changed);
+      if (entry.changed > time_) thing.places.emplace(capability.object, entry.name);
+    };
+    const auto note_thing = [&](const ListedEntry& entry, bool is_moved_in) {
+      note_version(identity_of(entry), entry, is_moved_in);
       if (entry.home && !is_scaffold(entry)) homes.push_back(entry);
+      if (entry.changed <= since()) return;
+      Thing& thing = things_[identity_of(entry)];
+      // An earlier version may have been revoked, or have had more rights than its mover left it.
+      if (thing.entry && thing.entry->changed > entry.changed) return;
+      thing.entry = entry;
+      thing.stored = {capability, entry.name, entry.version};
     };
     // Whether the name stood for it.
-    const auto decides = [&](const Entry& entry) {
+    const auto decides = [&](const ListedEntry& entry) {
       if (!decided.insert(entry.name).second) return false;
       if (entry.changed <= time_) directory.gaps.erase(entry.name);
       if (entry.changed > time_ && entry.grown_since != 0 && entry.grown_since <= time_)
         directory.gaps[entry.name] = "it is a log that has grown since";
+      const int64_t began = entry.grown_since != 0 ? entry.grown_since : entry.changed;
+      if ((entry.is_interim || entry.grown_since != 0) && began > time_ && began < bounds.kinds_since)
+        directory.gaps[entry.name] = "it may be a log that has grown since, which 0.5.0 did not record";
       return entry.changed <= time_;
     };
     std::set<std::string> known;
-    const auto stood = [&](const Entry& entry) { return decides(entry) && known.insert(entry.name).second; };
-    proto::EndingsRequest request;
-    request.set_since(time_ - kDoubt.count());
-    do {
-      auto page = WICK_TRY(
-          ask_about_snapshots(client_, capability, &proto::DirectorySnapshotsStub::list_endings, request));
-      if (time_ < page.whole_since())
-        return fail(Code::unavailable,
-                    "the history does not go back that far, or not in this release; a snapshot may");
-      for (proto::Endings::Ending& ending : *page.mutable_endings()) {
-        Entry entry = WICK_TRY(name_calls::entry_from(std::move(*ending.mutable_entry())));
-        if (ending.ended() <= time_) {
-          if (ending.left_directory()) directory.close_calls.push_back(entry.name);
-        } else if (ending.is_forgotten()) {
-          if (!known.contains(entry.name)) directory.gaps[entry.name] = "its history has been forgotten";
-        } else if (!ending.is_event()) {
-          note_thing(entry);
-          if (stood(entry)) directory.past.entries.push_back(std::move(entry));
-        } else if (stood(entry)) {
-          const Identity identity{ending.object(), entry.serial};
+    const auto stood = [&](const ListedEntry& entry) {
+      return decides(entry) && known.insert(entry.name).second;
+    };
+    for (auto& [ending, entry] : endings) {
+      const Identity identity =
+          ending.is_event() ? Identity{ending.object(), entry.serial} : identity_of(entry);
+      const bool has_left = ending.left_directory() || ending.is_narrowed();
+      if (!ending.is_forgotten() && (has_left || !ending.moved_to().empty()))
+        things_[identity].departures.push_back({{capability.object, entry.name}, ending.ended()});
+      if (ending.ended() <= time_) {
+        if (ending.left_directory() && ending.ended() > time_ - kDoubt.count())
+          directory.close_calls.push_back(entry.name);
+        if (!ending.is_forgotten()) note_version(identity, entry, ending.is_moved_in());
+      } else if (ending.is_forgotten()) {
+        if (!known.contains(entry.name)) directory.gaps[entry.name] = "its history has been forgotten";
+      } else if (!ending.is_event()) {
+        note_thing(entry, ending.is_moved_in());
+        if (stood(entry)) directory.past.entries.push_back(std::move(entry));
+      } else {
+        note_version(identity, entry, ending.is_moved_in());
+        if (stood(entry))
           directory.events.push_back({std::move(entry), identity, ending.ended(), ending.left_directory()});
-        }
       }
-      request.set_after(page.after());
-    } while (!request.after().empty());
-    for (Entry& entry : present) {
-      note_thing(entry);
+    }
+    for (ListedEntry& entry : present) {
+      note_thing(entry, arrived.contains({entry.name, entry.changed}));
+      if (entry.changed > time_) directory.recent.insert(entry.name);
       if (stood(entry)) directory.past.entries.push_back(std::move(entry));
     }
     return {};
+  }
+
+  int64_t since() const { return time_ - kLongestMove.count(); }
+
+  // The names and times of the present entries that have come by a move.
+  Result<std::set<std::pair<std::string, int64_t>>> find_arrivals(
+      const Capability& directory, std::span<const ListedEntry> present) const {
+    std::set<std::pair<std::string, int64_t>> arrived;
+    const auto note = [&](const auto& /*ending*/, const Entry& entry) {
+      arrived.emplace(entry.name, entry.changed);
+    };
+    if (std::ranges::any_of(present, [&](const Entry& entry) { return entry.changed > since(); }))
+      WICK_TRY(each_ending(client_, directory, since(), note, true));
+    return arrived;
+  }
+
+  // Whether the last that is known of it before the time is that it left a name.
+  bool was_under_way(const Thing& thing) const {
+    return std::ranges::any_of(thing.departures, [&](const Departure& departure) {
+      const auto ends_move = [&](int64_t began) {
+        return began <= time_ && began >= departure.time - kDoubt.count();
+      };
+      return departure.time <= time_ && std::ranges::none_of(thing.arrivals, ends_move);
+    });
+  }
+
+  // Whether the other half of the move has an earlier time, so that its new name is in the past already.
+  bool had_arrived(const Thing& thing, const Event& event) const {
+    // Another of the file's names may have made that move.
+    if (event.entry.links >= kSeveralNames && event.ended >= time_ + kDoubt.count()) return false;
+    std::optional<int64_t> nearest;
+    for (const int64_t arrival : thing.arrivals) {
+      if (arrival != event.entry.changed &&
+          (!nearest || std::abs(arrival - event.ended) < std::abs(*nearest - event.ended)))
+        nearest = arrival;
+    }
+    return nearest && *nearest <= time_ && *nearest > event.entry.changed;
+  }
+
+  Result<void> leave(const std::string& path, const std::string& name, std::string_view why) {
+    return progress_.pass_over(fmt::format("{}/{}", path, name),
+                               Error{Code::not_found, fmt::format("{}, so it stays as it is", why)});
   }
 
   void doubt(const std::string& path) const {
@@ -151,25 +255,32 @@ class TreeAtTime {
     for (const std::string& name : directory.close_calls) doubt(fmt::format("{}/{}", path, name));
     for (const Event& event : directory.events) {
       const auto found = things_.find(event.identity);
-      if (found == things_.end()) {
+      if (found == things_.end() || !found->second.entry) {
         directory.gaps[event.entry.name] = "it has been moved out of the tree, or forgotten";
         continue;
       }
-      Entry entry = found->second;
-      const bool had_arrived = entry.changed <= time_ && entry.changed > event.entry.changed;
-      if (event.left_directory && (had_arrived || event.ended < time_ + kDoubt.count()))
+      const Thing& thing = found->second;
+      const bool is_there = event.left_directory && had_arrived(thing, event);
+      if (is_there || (event.left_directory && event.ended < time_ + kDoubt.count()))
         doubt(path + "/" + event.entry.name);
-      if (event.left_directory && had_arrived) continue;
+      if (is_there) continue;
+      ListedEntry entry = *thing.entry;
       entry.name = event.entry.name;
       entry.mode = event.entry.mode;
       entry.modified = event.entry.modified;
       entry.links = event.entry.links;
+      if (event.entry.link_set != 0) entry.link_set = event.entry.link_set;
+      directory.past.elsewhere[entry.name] = thing.stored;
       directory.past.entries.push_back(std::move(entry));
     }
+    for (const Entry& entry : directory.past.entries) {
+      if (const auto found = things_.find(identity_of(entry)); found != things_.end())
+        found->second.was_in_tree = true;
+    }
+    has_gaps_ |= directory.fault || !directory.gaps.empty();
     for (const auto& [name, why] : directory.gaps) {
       directory.past.unknown.insert(name);
-      WICK_TRY(progress_.pass_over(fmt::format("{}/{}", path, name),
-                                   Error{Code::not_found, fmt::format("{}, so it stays as it is", why)}));
+      WICK_TRY(leave(path, name, why));
     }
     return {};
   }
@@ -180,45 +291,67 @@ class TreeAtTime {
   const TreeProgress::Report& remark_;
   TreeWalk walk_{client_};
   std::unordered_map<uint64_t, Directory> directories_;
-  std::map<Identity, Entry> things_;  // Those that may have come from another name.
+  std::map<Identity, Thing> things_;
+  bool has_gaps_ = false;
 };
 
-// The directory that has the name, or else the last that had it.
-Result<std::pair<Entry, bool>> top_of(Names& names, const Target& tree) {
-  Result<Entry> present = names.lookup(tree);
-  if (present) return std::pair(*std::move(present), true);
-  if (present.error().code != Code::not_found) return fail(present.error());
-  const auto history = names.history(tree);
-  if (!history || history->empty()) return fail(present.error());
-  return std::pair(history->back().entry, false);
+// The directory to fill, for a tree that has no name now.
+Result<Entry> make_top(const Client& client, const Target& tree, const Entry& past, TreeProgress& progress) {
+  RemovedHomes removed(client);
+  WICK_TRY(removed.search(WICK_TRY(name_calls::resolve_parent(client, tree)), false));
+  const auto revived = WICK_TRY(removed.revive(past.capability.object, false, tree, progress));
+  if (!revived) return progress.note(Names(client).mkdir(tree, {.mode = past.mode}));
+  WICK_TRY(remake_top(client, tree, *revived, past.mode, progress));
+  return *revived;
 }
 
 }  // namespace
 
+Result<int64_t> trees::servers_time(const Client& client, const Target& tree) {
+  const Result<Capability> top = name_calls::resolve_directory(client, tree.start, tree.names);
+  auto info = name_calls::describe(client, top.value_or(tree.start));
+  return WICK_TRY(std::move(info)).server_time();
+}
+
 Result<RolledBack> trees::restore_at(const Client& client, const Target& tree, int64_t time,
                                      const RestoreAt& options) {
   Names names(client);
-  if (time > client.session.loop().wall_time()) return fail(Code::invalid, "that time has not come yet");
-  const auto [top, exists] = WICK_TRY(top_of(names, tree));
-  if (top.kind != EntryKind::directory || top.sealed)
+  if (time > WICK_TRY(servers_time(client, tree))) return fail(Code::invalid, "that time has not come yet");
+  const PastTop top = WICK_TRY(top_at_time(client, tree, time));
+  const bool is_in_place = top.present && !options.to;
+  const auto can_change = [](const Entry& entry) {
+    return entry.kind == EntryKind::directory && !entry.sealed;
+  };
+  if (!can_change(top.past) || (is_in_place && !can_change(*top.present)))
     return fail(Code::not_directory, "only a directory that can change has earlier states");
   if (options.to && names.lookup(*options.to)) return fail(Code::exists, "the new name exists already");
   TreeProgress progress(options.report);
   TreeAtTime past(client, time, progress, options.remark);
-  WICK_TRY(past.read(top.capability));
-  if (top.version != 0 && top.changed > time && options.remark)
-    options.remark("the directory has been made, moved or changed since, and may have had another name then");
-  const auto remake = [&](const std::optional<Capability>& into) {
-    return remake_tree(client, std::cref(past), top.capability, into, progress,
-                       {options.is_dry_run, options.tell});
+  const Capability& past_top = top.past.capability;
+  WICK_TRY(past.read(past_top));
+  if (!top.is_sure && WICK_TRY(past(past_top)).entries.empty())
+    return fail(Code::not_found, "the history has no such directory at that time, so nothing was changed");
+  if (!top.is_sure && !tree.names.empty() && options.remark)
+    options.remark(
+        "the directory has been moved since, or a part of its path has, so it had another name then");
+  RemakeOptions how{
+      .is_dry_run = options.is_dry_run, .tell = options.tell, .is_copy = options.to.has_value()};
+  if (is_in_place && top.present->capability.same_object(past_top)) {
+    how.spared = WICK_TRY(past.spare_strays());
+  } else if (!options.to && !name_calls::describe(client, past_top)) {
+    how.former_top = past_top;
+  }
+  const auto remake = [&](const std::optional<Capability>& into) -> Result<uint64_t> {
+    const uint64_t changed =
+        is_in_place ? WICK_TRY(remake_top(client, tree, *top.present, top.past.mode, progress, how)) : 0;
+    return changed + WICK_TRY(remake_tree(client, std::cref(past), past_top, into, progress, how));
   };
-  const bool is_in_place = exists && !options.to;
   if (is_in_place && !options.is_dry_run)
-    return with_way_back(client, tree, progress, [&] { return remake(top.capability); });
-  std::optional<Capability> into = is_in_place ? std::optional(top.capability) : std::nullopt;
+    return with_way_back(client, tree, progress, [&] { return remake(top.present->capability); });
+  std::optional<Capability> into = is_in_place ? std::optional(top.present->capability) : std::nullopt;
   if (!options.is_dry_run) {
-    into = WICK_TRY(progress.note(options.to ? names.mkdir(*options.to, {.mode = top.mode})
-                                             : names.restore(tree, top.version)))
+    into = WICK_TRY(options.to ? progress.note(names.mkdir(*options.to, {.mode = top.past.mode}))
+                               : make_top(client, tree, top.past, progress))
                .capability;
   }
   return RolledBack{WICK_TRY(progress.conclude(remake(into), "a part of the tree has been restored")), ""};

@@ -30,6 +30,8 @@ struct RestoreAt {
   // Hears of each change: "restore" or "remove", and the path.
   std::function<void(std::string_view verb, std::string_view path)> tell = {};
 };
+// The wall time by which the tree's history is being kept.
+Result<int64_t> servers_time(const Client& client, const Target& tree);
 // Makes the tree as its history says that it was at this wall time of the servers.
 Result<RolledBack> restore_at(const Client& client, const Target& tree, int64_t time,
                               const RestoreAt& options);

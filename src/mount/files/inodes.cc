@@ -4,6 +4,7 @@
 
 #include "mount/files/writing.h"
 #include "platform/name_hash.h"
+#include "protocol/frozen.h"
 #include "protocol/show_names.h"
 
 namespace wick::mount {
@@ -13,6 +14,11 @@ constexpr size_t kMostOwnNumbers = 65536;
 
 bool same_version(const Inode& inode, const Entry& entry) {
   if (inode.superseded || inode.entry.kind != entry.kind) return false;
+  // A later snapshot may have the slot of one that has gone, and then only the check tells them apart.
+  const Capability& known = inode.entry.capability;
+  if (is_frozen(known.object) && !is_shelf(known.object) && known.grant == entry.capability.grant &&
+      known != entry.capability)
+    return false;
   if (inode.is(EntryKind::directory)) return is_same_folder(inode.entry, entry);
   return inode.entry.capability == entry.capability && inode.entry.version == entry.version;
 }

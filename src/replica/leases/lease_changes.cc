@@ -46,6 +46,7 @@ std::vector<LeaseHolder*> LeaseTable::holders_with(uint64_t object) const {
 void LeaseTable::object_changed(uint64_t index, const Topic& topic) {
   const uint64_t object = topic.object;
   ++object_changes_;
+  if (is_frozen(object) && sequence_of(object) == 0) return slot_ended(index, slot_of(object));
   std::vector<LeaseHolder*> holders = holders_with(object);
   rely_on_warnings(index, topic, holders);
   // Other changes do not wait for a claim's notices, so they must still send their own.
@@ -54,6 +55,20 @@ void LeaseTable::object_changed(uint64_t index, const Topic& topic) {
     for (LeaseHolder* holder : others_covering(key, 0)) uncover(*holder, key);
   }
   notify(index, topic, holders);
+}
+
+// Each holder hears of its own directories, until it has more notices than are kept and must start afresh.
+void LeaseTable::slot_ended(uint64_t index, uint16_t slot) {
+  for (const auto& [id, holder] : holders_) {
+    auto each = holder->frozen.lower_bound({slot, 0});
+    for (size_t told = 0;
+         each != holder->frozen.end() && each->first == slot && told <= kMaxNoticesForEachHolder;
+         ++told, each = holder->frozen.erase(each)) {
+      if (const std::string key = big_endian(each->second); holder->covered_names.contains(key))
+        uncover(*holder, key);
+      notify(index, {each->second}, {holder.get()});
+    }
+  }
 }
 
 std::vector<LeaseHolder*> LeaseTable::others_covering(const std::string& key, uint64_t changer) const {

@@ -104,6 +104,7 @@ struct LeaseHolder {
   uint64_t dropped = 0;        // The last notice that it has acknowledged.
   std::deque<Notice> notices;  // The notices after that one.
   ObjectFilter objects;
+  std::set<std::pair<uint16_t, uint64_t>> frozen;  // Those of them that a snapshot shows, after their slots.
   std::array<uint64_t, 31> covers{};  // Objects share these counters, which at worst costs a second notice.
   std::unordered_map<std::string, Cover> covered_names;
   std::optional<size_t> usual_covers;   // How many it had once its cache was warm.

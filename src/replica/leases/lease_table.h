@@ -15,6 +15,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/frozen.h"
 #include "protocol/lease.pb.h"
 #include "replica/group.h"
 #include "replica/leases/lease_holder.h"
@@ -65,6 +66,7 @@ class LeaseTable {
   // Permission for the object.
   static void cover_object(LeaseHolder& holder, uint64_t object) {
     holder.objects.add(object);
+    if (is_frozen(object) && !is_shelf(object)) holder.frozen.emplace(slot_of(object), object);
     ++holder.covers_of(object);
   }
   // One name, until it next changes; with no name, all of the directory's names.
@@ -125,6 +127,7 @@ class LeaseTable {
   void uncover(LeaseHolder& holder, const std::string& key);
   void name_changed(uint64_t index, const Topic& topic, uint64_t changer);
   void object_changed(uint64_t index, const Topic& topic);
+  void slot_ended(uint64_t index, uint16_t slot);
   std::vector<LeaseHolder*> others_covering(const std::string& key, uint64_t changer) const;
   std::vector<LeaseHolder*> holders_with(uint64_t object) const;
   std::shared_ptr<void> warn_all(const Topic& topic, const std::vector<LeaseHolder*>& holders);

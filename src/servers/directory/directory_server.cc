@@ -76,7 +76,7 @@ struct HostedGroup {
   InventoryService inventory{names, coordinator};
   ChangeService changes{names};
   Cutter cutter{names};
-  SnapshotService snapshots{names};
+  SnapshotService snapshots{names, coordinator, service.placement()};
   ShowService shows{names, coordinator};
   Reporter reporter{names};
   Accounts accounts{names};

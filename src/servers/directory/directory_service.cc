@@ -8,6 +8,7 @@
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/authors.h"
 #include "servers/common/callers.h"
 #include "servers/common/pass_check.h"
 #include "servers/directory/afterwards.h"
@@ -168,7 +169,14 @@ Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& cal
   const Viewer viewer(names_, call);
   bool has_grants = true;
   const auto add = [&](std::string_view name, const stored::Entry& entry) {
-    has_grants &= viewer.show(call.capability, directory, name, entry, *reply.add_entries());
+    std::optional<stored::Entry> withheld;
+    if (entry.has_taken_by()) {
+      view.forbid_reuse();
+      if (is_taken_away(author_of(call), call.capability.rights, entry))
+        restrict_entry(withheld.emplace(entry), 0);
+    }
+    has_grants &=
+        viewer.show(call.capability, directory, name, withheld ? *withheld : entry, *reply.add_entries());
     forbid_reuse_of_links(view, call.capability, entry);
     if (stored_entries != nullptr) stored_entries->push_back(entry);
     bytes += name.size() + entry.content().size();

@@ -10,6 +10,8 @@ class DirectoryService : public proto::DirectoryService {
  public:
   DirectoryService(NameGroup& names, Coordinator& coordinator);
 
+  Placement& placement() { return placement_; }
+
   bool owns(uint64_t object) const override { return wick::kind_of(object) == ObjectKind::directory; }
 
  private:

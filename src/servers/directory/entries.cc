@@ -2,6 +2,7 @@
 
 #include "servers/directory/keys.h"
 #include "servers/directory/outdated_marks.h"
+#include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
 
 namespace wick::directory {
@@ -63,6 +64,8 @@ void Entries::record(uint64_t directory, std::string_view name, const stored::En
     past.set_moved_to(end.step->remove().moved_to());
     past.set_renamed(has_kinds_of_change(format_) && end.step->remove().renamed());
     past.set_outgrown(has_kinds_of_change(format_) && end.how == Ending::forgotten && end.step->has_put());
+    past.set_ended_with_d(has_kinds_of_change(format_) && is_link_to_directory(entry) &&
+                          !end.step->obeys_guards());
   }
   transaction_.put(key::history(directory, name, entry.version()), past.SerializeAsString());
 }

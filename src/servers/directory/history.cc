@@ -19,6 +19,31 @@ const stored::Entry& entry_of(const PastEntry& past) {
   return past.has_entry() ? past.entry() : past.former();
 }
 
+bool is_same_file(const stored::Entry& one, const stored::Entry& other) {
+  return one.object() == other.object() && one.content() == other.content();
+}
+
+// Whether the name that the file was moved to still has it, or has it in its history.
+bool is_kept_where_it_went(View& view, uint64_t directory, PastEntry move) {
+  constexpr int kMostMoves = 64;
+  for (int moves = 0; moves < kMostMoves && !move.moved_to().empty(); ++moves) {
+    const auto present = get_record<stored::Entry>(view, key::entry(directory, move.moved_to()));
+    if (present && is_same_file(*present, move.former())) return true;
+    std::optional<PastEntry> next;
+    view.scan(key::history(directory, move.moved_to(), move.former().version() + 1),
+              key::history(directory, move.moved_to(), move.ended_at() + 1),
+              [&](std::string_view /*key*/, std::string_view value) {
+                auto later = parse_record<PastEntry>(value);
+                if (!later.forgotten() && is_same_file(entry_of(later), move.former()))
+                  next = std::move(later);
+                return !next;
+              });
+    if (!next) return false;
+    move = *std::move(next);
+  }
+  return true;
+}
+
 class HistoryReader {
  public:
   HistoryReader(NameGroup& names, const Call& call, const proto::HistoryRequest& request)
@@ -154,16 +179,26 @@ Result<stored::Directory> open_history(View& view, const Call& call, std::string
   return directory;
 }
 
-bool is_taken_away(const Call& call, const PastEntry& past, const proto::ChangeOrigin& origin) {
-  const std::optional<proto::Author> caller = author_of(call, origin);
-  if (!is_link_to_directory(past.entry()) || !past.has_ended_by() || !caller) return false;
-  const uint64_t remover = past.ended_by().account();
-  return caller->account() != remover && caller->account() != kFounderAccount &&
-         (remover == kFounderAccount || !call.capability.allows(kOwn));
+bool is_taken_away(const std::optional<proto::Author>& caller, Rights held, const stored::Entry& entry) {
+  if (!entry.has_taken_by() || !caller) return false;
+  return caller->account() != entry.taken_by() && caller->account() != kFounderAccount &&
+         (entry.taken_by() == kFounderAccount || (held & kOwn) == 0);
+}
+
+bool is_taken_away(const std::optional<proto::Author>& caller, Rights held, const PastEntry& past) {
+  if (!is_link_to_directory(past.entry())) return false;
+  stored::Entry link = past.entry();
+  if (past.has_ended_by()) link.set_taken_by(past.ended_by().account());
+  return is_taken_away(caller, held, link);
+}
+
+std::unexpected<Error> taken_away(std::string_view name) {
+  return fail(Code::denied,
+              "somebody else has taken the link " + quoted_name(name) + " away; ask them for it");
 }
 
 void withhold_if_taken_away(const Call& call, const PastEntry& past, proto::NameEntry& shown) {
-  if (!is_taken_away(call, past)) return;
+  if (!is_taken_away(author_of(call), call.capability.rights, past)) return;
   Capability dead = Capability::from_wire(shown.capability()).value();
   dead.check = {};
   shown.set_capability(dead.wire());
@@ -184,7 +219,7 @@ bool is_followed(View& view, std::string_view key, GroupId group, const PastEntr
               return false;
             });
   if (!next) next = get_record<stored::Entry>(view, key::entry(directory, name));
-  return next && (next->object() != past.former().object() || next->content() != past.former().content());
+  return next && !is_same_file(*next, past.former()) && is_kept_where_it_went(view, directory, past);
 }
 
 Result<proto::HistoryReply> read_history(NameGroup& names, const Call& call,

@@ -11,7 +11,10 @@ Result<stored::Directory> open_history(View& view, const Call& call, std::string
 
 // Whether it is a link to a directory that somebody with more authority has removed or replaced. The caller
 // may then neither restore it nor see its capability.
-bool is_taken_away(const Call& call, const stored::PastEntry& past, const proto::ChangeOrigin& origin = {});
+bool is_taken_away(const std::optional<proto::Author>& caller, Rights held, const stored::PastEntry& past);
+// The same for an entry of a frozen directory.
+bool is_taken_away(const std::optional<proto::Author>& caller, Rights held, const stored::Entry& entry);
+std::unexpected<Error> taken_away(std::string_view name);
 void withhold_if_taken_away(const Call& call, const stored::PastEntry& past, proto::NameEntry& shown);
 
 // Whether the record at `key` is of a file or symlink that was renamed within its directory, and whose name

@@ -472,9 +472,7 @@ Result<void> Planner::restore(const NameEdit& edit, const proto::ChangeOrigin& o
   stored::Entry entry = past.entry();
   entry.clear_guard();
   if (has_ended(names_.context(), GrantId{entry.grant()})) return grant_has_ended();
-  if (is_taken_away(call_, past, origin))
-    return fail(Code::denied,
-                "somebody else has taken the link " + quoted_name(edit.name()) + " away; ask them for it");
+  if (is_taken_away(author_of(call_, origin), call_.capability.rights, past)) return taken_away(edit.name());
   if (entry.home()) {
     const proto::Inspection found = WICK_TRY(names_.inspect(entry.object(), {}, claimant_));
     const stored::Directory parent = WICK_TRY(look(edit.name())).directory();
@@ -489,13 +487,7 @@ Result<void> Planner::restore(const NameEdit& edit, const proto::ChangeOrigin& o
          WICK_TRY(last_removal(names_, key, entry, found.directory())) == LastRemoval::other_name)) {
       return fail(Code::exists, "the directory has been restored already, under this name or another");
     }
-    Step& revive = plan_.add(entry.object());
-    revive.set_generation(entry.generation());
-    revive.set_planned(found.directory().version());
-    revive.set_revive(call_.object());
-    revive.set_revived_guard(entry.guard());
-    // A move into it may have read its old parent before it was removed.
-    if (found.directory().parent() != call_.object()) plan_.move = {entry.object(), call_.object()};
+    revive(entry, found.directory());
   }
   Step::Put& put = add_put_of_stored(edit, kind_of(entry));
   *put.mutable_entry() = entry;

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/snapshot.pb.h"
 #include "servers/directory/coordinator.h"
 #include "servers/directory/placement.h"
 #include "wick/entry.h"
@@ -33,6 +34,7 @@ class Planner {
   Result<Plan> change(const proto::ChangeRequest& request);
   Result<Plan> rename(const proto::RenameRequest& request);
   Result<Plan> hard_link(const proto::RenameRequest& request);
+  Result<Plan> put_back(const proto::PutBackRequest& request);
   // This one verifies the capability itself, since the directory may be another group's.
   Result<Plan> revoke_entry(const proto::RevokeEntryRequest& request);
 
@@ -67,6 +69,11 @@ class Planner {
   Result<void> inspect_removed_directories(const proto::ChangeRequest& request);
   Result<void> unlink(const proto::NameEdit& edit);
   Result<void> restore(const proto::NameEdit& edit, const proto::ChangeOrigin& origin);
+  // Adds the step that brings the removed directory back into the call's.
+  void revive(const stored::Entry& home, const stored::Directory& removed);
+  Result<void> put_back(const proto::NameEdit& edit, const proto::PutBackRequest& request);
+  Result<void> put_home_back(const proto::NameEdit& edit, const Capability& from,
+                             const stored::PastEntry& past);
   // Restores the home entry of a directory that a restricted holder has moved away.
   Result<void> take_back(const proto::NameEdit& edit, stored::Entry entry, const proto::Inspection& moved);
   Result<void> seal(const proto::NameEdit& edit);

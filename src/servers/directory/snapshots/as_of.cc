@@ -22,6 +22,8 @@ std::optional<Record> first_record(View& view, const std::string& from, const st
   return found;
 }
 
+FrozenForm form_of(const stored::CutPoint& cut) { return static_cast<FrozenForm>(cut.salt() >> kFormShift); }
+
 // Nothing if it is younger than the cut.
 std::optional<stored::Entry> freeze(std::optional<stored::Entry> entry, const stored::CutPoint& cut) {
   if (!entry || entry->version() > cut.tick()) return std::nullopt;
@@ -30,9 +32,8 @@ std::optional<stored::Entry> freeze(std::optional<stored::Entry> entry, const st
     entry->set_generation(entry->generation() + cut.salt());
   }
   const bool leads_to_live = kind_of(*entry) != EntryKind::file && !entry->home() && !entry->sealed();
-  if (leads_to_live && static_cast<FrozenForm>(cut.salt() >> kFormShift) != FrozenForm::unsealed_with_links)
-    restrict_entry(*entry, 0);
-  entry->clear_outdated();
+  if (leads_to_live && form_of(cut) != FrozenForm::unsealed_with_links) restrict_entry(*entry, 0);
+  if (form_of(cut) == FrozenForm::sealed) entry->clear_outdated();
   return entry;
 }
 
@@ -155,7 +156,10 @@ std::optional<stored::Entry> frozen_entry(View& view, uint64_t object, const sto
   const uint64_t live = live_number(object);
   if (is_shelf(object)) return get_record<stored::Entry>(view, key::shelved(live, name));
   auto present = freeze(get_record<stored::Entry>(view, key::entry(live, name)), directory.as_of());
-  return present ? present : kept_entry(view, live, name, directory.as_of());
+  if (present && form_of(directory.as_of()) == FrozenForm::sealed) return present;
+  // An outdated mark makes no new version, so only a copy can tell that it came later.
+  auto kept = kept_entry(view, live, name, directory.as_of());
+  return kept ? kept : present;
 }
 
 Result<bool> scan_frozen(View& view, uint64_t object, const stored::Directory& directory,

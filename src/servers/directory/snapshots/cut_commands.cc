@@ -18,6 +18,8 @@ namespace {
 using stored::Cut;
 using stored::CutCommand;
 
+constexpr int kMostHolds = 64;
+
 std::unexpected<Error> disturbed() {
   return fail(Code::version_conflict, "names changed while the snapshot was being taken");
 }
@@ -71,6 +73,7 @@ class CutMachine {
       if (!cut || (only_if_expired && !is_past_its_time(*cut, names_.id(), transaction_.time()))) continue;
       transaction_.erase(key::cut(slot_of_cut(cut->point().id())));
       ids.mutable_ids()->erase(std::ranges::lower_bound(ids.ids(), cut->point().id()));
+      transaction_.invalidate({whole_slot(names_.id(), slot_of_cut(cut->point().id()))});
       if (!cut->name().empty()) shelve(cut->root(), cut->name(), nullptr);
     }
     // Its slot will be used again.
@@ -93,7 +96,7 @@ class CutMachine {
   }
 
   Result<std::string> name(uint64_t root, const CutCommand::Naming& naming, GrantId grant) {
-    WICK_TRY(check_room_on_shelf(transaction_, root, naming.name()));
+    WICK_TRY(check_room_on_shelf(transaction_, root, naming.name(), naming.precedence()));
     std::optional<Cut> cut = find_cut(transaction_, naming.point());
     if (!cut || cut->root() != root || !cut->name().empty()) return held_up();
     stored::Entry entry;
@@ -113,17 +116,33 @@ class CutMachine {
     shelve(root, naming.name(), &entry);
     auto schedule = get_record<stored::SnapshotSchedule>(transaction_, key::schedule(root));
     if (schedule && naming.scheduled()) {
-      schedule->set_last(cut->wall_time());
+      schedule->set_last(naming.due_at() != 0 ? naming.due_at() : cut->wall_time());
       transaction_.put(key::schedule(root), schedule->SerializeAsString());
     }
     return describe_snapshot(transaction_, names_.keys(), naming.name(), entry, grant).SerializeAsString();
   }
 
-  Result<void> remove(uint64_t root, const std::string& name) {
-    const stored::Entry entry = WICK_TRY(find_snapshot(transaction_, root, name));
+  Result<void> remove(uint64_t root, const std::string& name, bool spares_held) {
     stored::Cuts one;
-    *one.add_cuts() = cut_in_slot(transaction_, slot_of(entry.object())).value();
+    *one.add_cuts() = WICK_TRY(named_cut(root, name));
+    if (spares_held && std::ranges::any_of(one.cuts(0).holds(), std::bind_front(&CutMachine::lasts, this)))
+      return fail(Code::exists, "the snapshot is held");
     drop(one, false);
+    return {};
+  }
+
+  Result<void> hold(uint64_t root, const CutCommand::Holding& holding) {
+    Cut cut = WICK_TRY(named_cut(root, holding.name()));
+    for (const Cut::Hold& each : std::exchange(*cut.mutable_holds(), {})) {
+      if (lasts(each) && each.holder() != holding.holder()) *cut.add_holds() = each;
+    }
+    if (!holding.lets_go()) {
+      if (cut.holds_size() == kMostHolds) cut.mutable_holds()->DeleteSubrange(0, 1);
+      Cut::Hold& added = *cut.add_holds();
+      added.set_holder(holding.holder());
+      added.set_until((transaction_.time() + kSnapshotHold).count());
+    }
+    store(cut);
     return {};
   }
 
@@ -136,6 +155,13 @@ class CutMachine {
   }
 
  private:
+  Result<Cut> named_cut(uint64_t root, const std::string& name) {
+    return cut_in_slot(transaction_, slot_of(WICK_TRY(find_snapshot(transaction_, root, name)).object()))
+        .value();
+  }
+
+  bool lasts(const Cut::Hold& hold) const { return Duration(hold.until()) > transaction_.time(); }
+
   void store(const Cut& cut) {
     transaction_.put(key::cut(slot_of_cut(cut.point().id())), cut.SerializeAsString());
   }
@@ -203,7 +229,10 @@ Result<std::string> apply_cut_command(NameGroup& names, Transaction& transaction
     case CutCommand::kName:
       return machine.name(command.directory(), command.name(), GrantId{command.grant()});
     case CutCommand::kRemove:
-      WICK_TRY(machine.remove(command.directory(), command.remove()));
+      WICK_TRY(machine.remove(command.directory(), command.remove(), command.spares_held()));
+      break;
+    case CutCommand::kHold:
+      WICK_TRY(machine.hold(command.directory(), command.hold()));
       break;
     case CutCommand::kSchedule:
       machine.schedule(command.directory(), command.schedule());
@@ -240,7 +269,8 @@ Result<stored::Entry> find_snapshot(View& view, uint64_t directory, std::string_
   return fail(Code::not_found, "there is no snapshot " + quoted_name(name));
 }
 
-Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name) {
+Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name,
+                                 Cut::Precedence precedence) {
   if (WICK_TRY(load_directory(view, directory)).sealed())
     return fail(Code::invalid, "the directory is sealed, so it needs no snapshot");
   if (view.get(key::entry(directory, kShelfName)))
@@ -249,7 +279,7 @@ Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_vie
   if (view.get(key::shelved(directory, name)))
     return fail(Code::exists, fmt::format("the snapshot {} exists already", quoted_name(name)));
   const auto shelf = get_record<stored::Directory>(view, key::shelved(directory, {}));
-  if (shelf && shelf->entries() >= kMostSnapshotsOfATree)
+  if (shelf && shelf->entries() >= with_precedence(kMostSnapshotsOfATree, precedence))
     return fail(Code::too_large,
                 fmt::format("a directory can have at most {} snapshots", kMostSnapshotsOfATree));
   return {};

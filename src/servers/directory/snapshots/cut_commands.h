@@ -20,7 +20,8 @@ bool has_unfinished_decision(View& view);
 bool is_past_its_time(const stored::Cut& cut, GroupId group, Duration log_time);
 Result<stored::Entry> find_snapshot(View& view, uint64_t directory, std::string_view name);
 // Whether the directory can get a snapshot of this name.
-Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name);
+Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name,
+                                 stored::Cut::Precedence precedence);
 proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,
                                       const stored::Entry& entry, GrantId grant);
 

@@ -9,6 +9,7 @@
 #include "servers/directory/keys.h"
 #include "servers/directory/snapshots/as_of.h"
 #include "servers/directory/snapshots/cut_commands.h"
+#include "servers/directory/snapshots/stored_entries.h"
 
 namespace wick::directory {
 namespace {
@@ -36,10 +37,12 @@ bool is_closed_but_unnamed(const stored::Claim& claim) {
 
 }  // namespace
 
-Result<stored::Cut> take_cut(NameGroup& names, uint64_t root, bool borrowed) {
+Result<stored::Cut> take_cut(NameGroup& names, uint64_t root, bool borrowed,
+                             stored::Cut::Precedence precedence) {
   stored::Cut wanted;
   wanted.set_root(root);
   wanted.set_borrowed(borrowed);
+  wanted.set_precedence(precedence);
   return ask_about_cuts(names, kFirstNameGroup, &CuttingStub::take, wanted, kPatienceWithCutter);
 }
 
@@ -100,7 +103,8 @@ Result<stored::Cuts> Cutter::give_ids(const Wishes& wishes) {
       }));
   stored::Cuts round;
   for (const auto& wish : wishes) {
-    if (slots.size() >= kMostSnapshots || (wish->cut.borrowed() && ++borrowed > kMostBorrowedSnapshots)) {
+    if (slots.size() >= with_precedence(kMostSnapshots, wish->cut.precedence()) ||
+        (wish->cut.borrowed() && ++borrowed > kMostBorrowedSnapshots)) {
       wish->outcome =
           fail(Code::too_large, fmt::format("a cluster can have at most {} snapshots, and {} without a name",
                                             kMostSnapshots, kMostBorrowedSnapshots));
@@ -109,6 +113,7 @@ Result<stored::Cuts> Cutter::give_ids(const Wishes& wishes) {
     do {
       ++last_id_;
     } while (!slots.insert(slot_of_cut(last_id_)).second);
+    wish->cut.clear_precedence();
     wish->cut.mutable_point()->set_id(last_id_);
     wish->cut.mutable_point()->set_salt(names_.loop().random_below(UINT64_MAX));
     wish->cut.set_wall_time(names_.loop().wall_time());
@@ -215,6 +220,10 @@ Result<stored::Cuts> Cutter::find_ended(Call& /*call*/, const stored::Cuts& cuts
     }
     return ended;
   });
+}
+
+Result<stored::PastEntry> Cutter::read_stored(Call& /*call*/, const proto::StoredEntry& wanted) {
+  return directory::read_stored(names_, wanted);
 }
 
 Result<proto::Lineage> Cutter::read_lineage(Call& /*call*/, const proto::LineageRequest& request) {

@@ -30,7 +30,8 @@ Result<Reply> ask_about_cuts(NameGroup& names, GroupId group,
 }
 
 // For a directory of this group. The cut expires unless it is named or renewed.
-Result<stored::Cut> take_cut(NameGroup& names, uint64_t root, bool borrowed);
+Result<stored::Cut> take_cut(NameGroup& names, uint64_t root, bool borrowed,
+                             stored::Cut::Precedence precedence = stored::Cut::PLAIN);
 // A group that does not hear of it finds out by asking.
 void drop_everywhere(NameGroup& names, const stored::Cuts& cuts);
 
@@ -58,6 +59,7 @@ class Cutter : public proto::CuttingService {
   Result<proto::Nothing> drop(Call& call, const stored::Cuts& cuts) override;
   Result<stored::Cuts> find_ended(Call& call, const stored::Cuts& cuts) override;
   Result<proto::Lineage> read_lineage(Call& call, const proto::LineageRequest& request) override;
+  Result<stored::PastEntry> read_stored(Call& call, const proto::StoredEntry& wanted) override;
 
   // Refuses the wishes for which there is no room, and gives the others their ids.
   Result<stored::Cuts> give_ids(const Wishes& wishes);

@@ -24,10 +24,32 @@ void show_event(const stored::PastEntry& past, proto::Endings::Ending& ending) {
   shown.set_serial(former.serial());
   shown.set_grown_since(former.grown_since());
   shown.set_links(former.links());
+  shown.set_link_set(former.link().set());
+  shown.set_interim(former.interim());
   ending.set_object(former.object());
   ending.set_is_event(true);
   ending.set_is_forgotten(!past.has_former());
   ending.set_left_directory(past.event() == stored::PastEntry::MOVED && past.moved_to().empty());
+  ending.set_moved_to(past.moved_to());
+}
+
+Result<proto::Endings> list_arrivals(View& view, uint64_t object, const stored::Directory& directory,
+                                     const proto::EndingsRequest& request, proto::Endings page) {
+  int keys = 0;
+  WICK_TRY(
+      scan_entries(view, object, directory, request.after(), [&](std::string_view name, const auto& entry) {
+        if (entry.has_moved_by() && entry.changed() > request.since()) {
+          stored::PastEntry past;
+          *past.mutable_former() = entry;
+          proto::Endings::Ending& ending = *page.add_endings();
+          show_event(past, ending);
+          ending.mutable_entry()->set_name(std::string(name));
+          ending.set_is_moved_in(true);
+        }
+        if (++keys == kKeysInAPage) page.set_after(std::string(name));
+        return keys < kKeysInAPage;
+      }));
+  return page;
 }
 
 }  // namespace
@@ -38,7 +60,8 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
   const Viewer viewer(names, call);
   const std::string prefix = key::history_of(capability.object, {});
   const int64_t now = names.loop().wall_time();
-  Duration retention = known_settings(names.context()).retention;
+  const Duration of_cluster = std::min(known_settings(names.context()).retention, Duration(now));
+  Duration retention = of_cluster;
   if (request.since() < now - retention.count())
     retention = WICK_TRY(names.limits().retention_of(capability.object)).value_or(retention);
   retention = std::min(retention, Duration(now));
@@ -47,8 +70,14 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
     if (!directory.held().empty()) return held_up();
     view.observe({capability.object});
     proto::Endings page;
+    const stored::DirectoryCounters counters = counters_as_of(view, now);
+    // 0.5.0 did not note how far it had swept, so no tree's own retention counts for its changes.
+    const int64_t swept_before_upgrade = std::min(counters.kinds_since(), now - of_cluster.count());
     page.set_whole_since(std::max(
-        {now - retention.count(), counters_as_of(view, now).events_since(), directory.swept_through()}));
+        {now - retention.count(), counters.events_since(), directory.swept_through(), swept_before_upgrade}));
+    page.set_kinds_since(counters.kinds_since());
+    if (request.of_present())
+      return list_arrivals(view, capability.object, directory, request, std::move(page));
     int keys = 0;
     bool has_grants = true;
     const auto add = [&](std::string_view key, std::string_view value) {
@@ -60,9 +89,11 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
         proto::Endings::Ending& ending = *page.add_endings();
         ending.set_ended(past.wall_time());
         ending.mutable_entry()->set_name(std::string(name));
+        ending.set_is_moved_in((past.has_entry() ? past.entry() : past.former()).has_moved_by());
         if (past.has_entry()) {
           has_grants &= viewer.show(capability, directory, name, past.entry(), *ending.mutable_entry());
           withhold_if_taken_away(call, past, *ending.mutable_entry());
+          ending.set_is_narrowed(past.narrowed());
         } else {
           show_event(past, ending);
         }

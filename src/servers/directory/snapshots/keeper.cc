@@ -48,8 +48,15 @@ void Keeper::keep_entry(std::string_view key) {
   auto entry = get_record<stored::Entry>(inner_, key);
   if (!entry || entry->version() > newest().tick()) return;
   const uint64_t directory = key::directory_in(key, names_.id());
-  const std::string copy = key::kept_entry(directory, key.substr(key::kPrefixSize), newest().id());
+  const std::string_view name = key.substr(key::kPrefixSize);
+  const std::string copy = key::kept_entry(directory, name, newest().id());
   if (inner_.get(copy)) return;
+  // The history has just been told how the link ended, but may forget that before the cut goes.
+  if (is_link_to_directory(*entry) && !entry->sealed()) {
+    const auto past = get_record<stored::PastEntry>(inner_, key::history(directory, name, entry->version()));
+    if (past && past->ended_with_d() && past->has_entry() && past->has_ended_by())
+      entry->set_taken_by(past->ended_by().account());
+  }
   entry->clear_handover();
   entry->clear_reference();
   if (kind_of(*entry) == EntryKind::file) {

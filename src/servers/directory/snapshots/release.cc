@@ -17,6 +17,7 @@ namespace {
 using stored::Cut;
 
 constexpr size_t kPageSize = 256;
+constexpr size_t kStepsInATurn = 16'384;
 constexpr size_t kMostLineages = 1 << 16;
 constexpr Duration kCheckInterval = 30s;
 constexpr Duration kShortestRest = 2s;
@@ -127,11 +128,14 @@ class Releaser {
     std::map<uint64_t, Holders> level{{directory, std::move(all)}};
     for (size_t depth = 0; !level.empty(); ++depth) {
       for (auto& [each, cuts] : std::exchange(level, {})) {
+        if (steps_ += cuts.size() + 1; steps_ >= kStepsInATurn) {
+          steps_ = 0;
+          names_.loop().yield();
+        }
         // A recovery may have left a loop of parents.
         depth < kMostAncestors ? climb(each, std::move(cuts), level) : hold(cuts);
       }
     }
-    if (++climbs_ % 16 == 0) names_.loop().yield();
     return holders_;
   }
 
@@ -188,8 +192,8 @@ class Releaser {
   std::map<GroupId, stored::CutIds> known_cuts_;
   std::array<bool, kMostGroups> silent_{};
   uint64_t last_directory_ = 0;
-  Holders holders_;  // Of that one.
-  size_t climbs_ = 0;
+  Holders holders_;   // Of that one.
+  size_t steps_ = 0;  // One for each cut and directory, since the last yield.
   bool left_some_ = false;
 };
 

@@ -5,12 +5,15 @@
 
 #include <algorithm>
 
+#include "protocol/clock_forecast.h"
 #include "protocol/frozen.h"
 #include "protocol/gates.h"
 #include "protocol/request_limits.h"
 #include "protocol/snapshot_limits.h"
 #include "servers/common/authors.h"
+#include "servers/common/callers.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/planner.h"
 #include "servers/directory/snapshots/as_of.h"
 #include "servers/directory/snapshots/cut_commands.h"
 #include "servers/directory/snapshots/cutter.h"
@@ -55,6 +58,17 @@ Result<proto::Granted> unsealed_top(View& view, const NameGroup& names, const Ca
   return granted;
 }
 
+// A caller that has come by a link or a capability does not know it, and a schedule's may be out of date.
+Result<std::optional<uint32_t>> mode_at_home(NameGroup& names, uint64_t directory) {
+  if (directory == kRootDirectory) return std::nullopt;
+  proto::InspectRequest request;
+  request.set_object(WICK_TRY(names.inspect(directory)).directory().parent());
+  request.set_home_of(directory);
+  if (request.object() == 0) return std::nullopt;
+  const proto::Inspection parent = WICK_TRY(names.inspect(request));
+  return parent.has_entry() ? std::optional(parent.entry().mode()) : std::nullopt;
+}
+
 // Periods count from 1970, so trees with the same one share their rounds. A clock that has been set back
 // gives one snapshot too many, and not none.
 bool is_due(const stored::SnapshotSchedule& schedule, int64_t now) {
@@ -74,14 +88,22 @@ Result<void> SnapshotService::verify(Call& call) {
   return {};
 }
 
+bool SnapshotService::has_holds() const { return is_open(Gate::kinds_of_change, names_.group().version()); }
+
 Result<std::string> SnapshotService::take_named(CutCommand naming, const Call* answers) {
   WICK_TRY(names_.group().require_room());
   const uint64_t root = naming.directory();
+  if (!has_holds()) {
+    naming.mutable_name()->clear_precedence();
+    naming.mutable_name()->clear_due_at();
+  }
+  const stored::Cut::Precedence precedence = naming.name().precedence();
   WICK_TRY(names_.read([&](View& view) -> Result<bool> {
-    WICK_TRY(check_room_on_shelf(view, root, naming.name().name()));
+    WICK_TRY(check_room_on_shelf(view, root, naming.name().name(), precedence));
     return true;
   }));
-  const stored::Cut cut = WICK_TRY(take_cut(names_, root, false));
+  if (const auto mode = WICK_TRY(mode_at_home(names_, root))) naming.mutable_name()->set_mode(*mode);
+  const stored::Cut cut = WICK_TRY(take_cut(names_, root, false, precedence));
   *naming.mutable_name()->mutable_point() = cut.point();
   return names_.persist([&] { return commit_cut_command(names_, naming, answers); });
 }
@@ -91,6 +113,7 @@ Result<proto::SnapshotInfo> SnapshotService::create(Call& call, const proto::Sna
   CutCommand command = command_on(call);
   command.mutable_name()->set_name(request.name());
   command.mutable_name()->set_mode(request.mode() & kModeBits);
+  if (request.is_undo()) command.mutable_name()->set_precedence(stored::Cut::UNDO);
   *command.mutable_name()->mutable_by() = author_of(call, request.origin()).value_or(proto::Author());
   auto info = parse_record<proto::SnapshotInfo>(WICK_TRY(take_named(std::move(command), &call)));
   name_users(names_.context(), std::array{info.mutable_by()});
@@ -177,7 +200,10 @@ Result<proto::Nothing> SnapshotService::schedule(Call& call, const proto::Schedu
                   fmt::format("a schedule keeps 1 to {} snapshots", kMostSnapshotsOfATree - 1));
     WICK_TRY(names_.group().require_room());
     WICK_TRY(names_.read([&](View& view) -> Result<bool> {
-      WICK_TRY(check_room_on_shelf(view, call.object(), "/"));
+      WICK_TRY(check_room_on_shelf(view, call.object(), "/", stored::Cut::PLAIN));
+      if (std::cmp_greater_equal(cut_ids(view).ids_size(), kMostSnapshots) &&
+          !view.get(key::schedule(call.object())))
+        return fail(Code::too_large, fmt::format("a cluster can have at most {} snapshots", kMostSnapshots));
       return true;
     }));
     schedule.set_every(request.every());
@@ -205,6 +231,27 @@ Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::Snapshot
     const uint64_t caller = author_of(call, request.origin()).value_or(proto::Author()).account();
     const bool had_the_rights = caller == entry.by().account() || caller == kFounderAccount;
     return unsealed_top(view, names_, call, entry.object(), had_the_rights);
+  });
+}
+
+Result<proto::Nothing> SnapshotService::hold(Call& call, const proto::SnapshotHoldRequest& request) {
+  WICK_TRY(check_name(request.name()));
+  // A schedule may yet be followed by a server of 0.5.0, which spares nothing.
+  if (!has_holds()) return proto::Nothing();
+  CutCommand command = command_on(call);
+  command.mutable_hold()->set_name(request.name());
+  command.mutable_hold()->set_holder(request.holder());
+  command.mutable_hold()->set_lets_go(request.lets_go());
+  WICK_TRY(names_.persist([&] { return commit_cut_command(names_, command); }));
+  return proto::Nothing();
+}
+
+Result<proto::Changed> SnapshotService::put_back(Call& call, const proto::PutBackRequest& request) {
+  WICK_TRY(check_forecast(names_.context().kernel(), request.origin()));
+  return names_.persist([&]() -> Result<proto::Changed> {
+    WICK_TRY(require_not_removed(names_.context(), request.origin().account()));
+    Plan plan = WICK_TRY(Planner(names_, placement_, call, request.origin().claimant()).put_back(request));
+    return coordinator_.carry_out(std::move(plan), call, request.origin());
   });
 }
 
@@ -246,20 +293,32 @@ Result<void> SnapshotService::follow(uint64_t directory, const stored::SnapshotS
     return {};
   }
   if (record->removed()) return {};
-  const std::time_t now = names_.loop().wall_time() / std::nano::den;
+  const auto list_scheduled = [&]() -> Result<std::vector<std::string>> {
+    std::vector<std::string> names;
+    const proto::SnapshotList shelf = WICK_TRY(read_shelf(directory, GrantId::none));
+    for (const proto::SnapshotInfo& each : shelf.snapshots()) {
+      if (each.scheduled()) names.push_back(each.entry().name());
+    }
+    return names;
+  };
+  const bool is_full = WICK_TRY(list_scheduled()).size() >= schedule.keep();
+  const int64_t now = names_.loop().wall_time();
   CutCommand::Naming& naming = *command.mutable_name();
-  naming.set_name(fmt::format("auto-{:%Y-%m-%d-%H%M%S}", fmt::gmtime(now)));
+  naming.set_name(
+      fmt::format("auto-{:%Y-%m-%d-%H%M%S}", fmt::gmtime(static_cast<std::time_t>(now / std::nano::den))));
   naming.set_mode(schedule.mode());
   *naming.mutable_by() = schedule.by();
   naming.set_scheduled(true);
+  naming.set_due_at(now);
+  naming.set_precedence(is_full ? stored::Cut::ROTATION : stored::Cut::SCHEDULED);
   // The old ones go only once there is a new one, or a long failure would leave none.
   WICK_TRY(take_named(command, nullptr));
-  const proto::SnapshotList shelf = WICK_TRY(read_shelf(directory, GrantId::none));
-  auto extra = std::ranges::count_if(shelf.snapshots(), &proto::SnapshotInfo::scheduled) - schedule.keep();
-  for (const proto::SnapshotInfo& each : shelf.snapshots()) {
-    if (!each.scheduled() || extra-- <= 0) continue;
-    command.set_remove(each.entry().name());
-    WICK_TRY(remove_named(command, nullptr));
+  const std::vector<std::string> scheduled = WICK_TRY(list_scheduled());
+  command.set_spares_held(has_holds());
+  for (size_t index = 0; index + schedule.keep() < scheduled.size(); ++index) {
+    command.set_remove(scheduled[index]);
+    const Result<void> removed = remove_named(command, nullptr);
+    if (!removed && removed.error().code != Code::exists) return removed;
   }
   return {};
 }
