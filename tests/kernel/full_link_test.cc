@@ -39,6 +39,14 @@ struct Crowd {
   bool stalls = false;  // Each reader's machine loses a fifth of its time, up to 20 ms at once.
 };
 
+// One reader's bytes while the time is measured.
+struct Share {
+  double finished = 0;
+  // Each tile counts by the part of its time that was measured. A reader gets only twice as many tiles as it
+  // has under way, so whole ones say little of its share.
+  double spread = 0;
+};
+
 struct Figures {
   double useful = 0;  // As a share of what the link can deliver at that loss.
   double least = 0;   // The least reader's bytes, against an even share.
@@ -76,15 +84,19 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
   }
 
   // Like a real reader, it falls back on a call.
-  void read_to_the_end(Client& client, bool by_calls, double& bytes, bool is_awaited = true) {
+  void read_to_the_end(Client& client, bool by_calls, Share& share, bool is_awaited = true) {
     while (rig_.now() < end_) {
+      const Instant began = rig_.now();
       Result<Bytes> got = by_calls ? fail(Code::denied) : read(client, {.is_awaited = is_awaited});
       if (!got) {
         given_up_ += !by_calls && rig_.now() >= from_ ? 1 : 0;
         got = client.call(std::to_string(kTile), Resend::harmless).value().bulk;
       }
       EXPECT_TRUE(got->view() == tile().view());
-      bytes += rig_.now() >= from_ && rig_.now() < end_ ? kTile : 0;
+      share.finished += rig_.now() >= from_ && rig_.now() < end_ ? kTile : 0;
+      const Duration within = std::min(rig_.now(), end_) - std::max(began, from_);
+      share.spread +=
+          kTile * (std::chrono::duration<double>(std::max<Duration>(within, 0s)) / (rig_.now() - began));
     }
   }
 
@@ -145,11 +157,16 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
       for (auto& [name, count] : counts) count += static_cast<double>(rig_.world->total(name));
       stalls.join();
     });
-    const double bytes = std::accumulate(shares_.begin(), shares_.end(), 0.0);
+    double bytes = 0;
+    double spread = 0;
+    for (const Share& share : shares_) {
+      bytes += share.finished;
+      spread += share.spread;
+    }
     const double seconds = std::chrono::duration<double>(kMeasured).count();
     Figures figures;
     figures.useful = bytes / seconds / crowd.uplink.bytes_per_second / (1 - crowd.loss);
-    figures.least = std::ranges::min(shares_) / bytes * crowd.readers;
+    figures.least = std::ranges::min(shares_, {}, &Share::spread).spread / spread * crowd.readers;
     figures.small_p99 = small.empty() ? kMeasured : small[small.size() * 99 / 100];
     figures.listing_p50 = listings.empty() ? kMeasured : listings[listings.size() / 2];
     figures.drops = counts["uplink_drops_total"] * kTile / bytes;
@@ -167,7 +184,7 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
 
   static void expect_full_and_fair(const Figures& figures, double useful, Duration small_p99) {
     EXPECT_GT(figures.useful, useful);
-    EXPECT_GT(figures.least, 0.5);
+    EXPECT_GT(figures.least, 0.7);
     EXPECT_LT(figures.small_p99, small_p99);
     EXPECT_EQ(figures.given_up, 0);
   }
@@ -175,7 +192,7 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
   Rig rig_{GetParam()};
   const Instant from_ = rig_.now() + kWarmUp;
   const Instant end_ = from_ + kMeasured;
-  std::vector<double> shares_;
+  std::vector<Share> shares_;
   std::vector<sim::Machine*> readers_;
   std::vector<Address> favoured_;
   int64_t given_up_ = 0;
@@ -261,7 +278,7 @@ TEST_P(FullLink, AQueueTooShortToShowAsDelaySeldomOverflows) {
 TEST_P(FullLink, ItIsSharedAtTheWorstLoss) {
   const Figures figures = measure({.readers = 100, .loss = 0.3, .mtu = 1500});
   EXPECT_GT(figures.useful, 0.8);
-  EXPECT_GT(figures.least, 0.6);
+  EXPECT_GT(figures.least, 0.7);
 }
 
 TEST_P(FullLink, DistantReadersFillIt) {
@@ -279,7 +296,7 @@ TEST_P(FullLink, AnAwaitedReadWaitsForNoGuessNotEvenItsOwn) {
     rig_.add_client({address_of(server)}, [&](Client& client) {
       ASSERT_TRUE(client.call("0", Resend::harmless));
       Loop& loop = client.kernel->loop();
-      double guessed = 0;
+      Share guessed;
       Threads guesses(loop);
       for (int count = 0; count < 50; ++count)
         guesses.spawn([&] { read_to_the_end(client, false, guessed, false); });
@@ -289,7 +306,7 @@ TEST_P(FullLink, AnAwaitedReadWaitsForNoGuessNotEvenItsOwn) {
         slowest = std::max(slowest, rig_.now() - began);
       }
       guesses.join();
-      EXPECT_GT(guessed, 0);
+      EXPECT_GT(guessed.finished, 0);
     });
   });
   // A turn for each of the guessers takes 33 ms.
