@@ -115,6 +115,17 @@ TEST(RemakingAccess, ASharedDirectoryComesBackWhateverWasDoneBeforeItsRemoval) {
   });
 }
 
+TEST(RemakingAccess, ADirectoryThatAGuestBringsBackKeepsItsOwnersRights) {
+  in_studio([](Studio& studio, NameSpace& founder, NameSpace& ann) {
+    const Capability shot = founder.get("/show/shot").capability;
+    studio.share("/show", kRead | kWrite);
+    const int64_t time = studio.mark_time();
+    must(ann.remove_tree(ann.at("/shared/shot")));
+    must(trees::restore_at(ann.client(), ann.at("/shared"), time, {}));
+    EXPECT_EQ(founder.get("/show/shot").capability, shot);
+  });
+}
+
 TEST(RemakingAccess, AShareOfADirectoryThatIsMadeAnewIsNamed) {
   in_studio([](Studio& studio, NameSpace&, NameSpace& ann) {
     studio.share("/show", kRead);

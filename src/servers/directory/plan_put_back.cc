@@ -87,7 +87,10 @@ Result<void> Planner::put_back(const proto::NameEdit& edit, const proto::PutBack
   const Capability source = is_redirected ? WICK_TRY(Capability::from_wire(request.leads_to())) : from;
   const std::optional<proto::Author> caller = author_of(call_, request.origin());
   WICK_TRY(check_crossing(source, call_.capability, caller.value_or(proto::Author()).account()));
-  const stored::PastEntry past = WICK_TRY(read_stored(names_, wanted));
+  stored::PastEntry past = WICK_TRY(read_stored(names_, wanted));
+  // What the history has keeps the rights that a restore and a move would leave it.
+  restrict_entry(*past.mutable_entry(),
+                 is_frozen(from.object) ? from.rights : WICK_TRY(rights_to_carry(from)));
   if (past.entry().home()) return put_home_back(edit, from, past);
 
   stored::Entry entry = past.entry();

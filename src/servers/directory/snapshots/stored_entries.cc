@@ -24,7 +24,7 @@ Result<stored::PastEntry> read_here(View& view, NameGroup& names, const Capabili
   if (!past.has_entry() || past.forgotten())
     return fail(Code::not_found, "that version of " + quoted_name(wanted.name()) + " is no longer kept");
   stored::Entry& entry = *past.mutable_entry();
-  restrict_entry(entry, directory.sealed() ? from.rights & kRead : from.rights);
+  if (directory.sealed()) restrict_entry(entry, kRead);
   if (entry.home() && directory.has_as_of()) {
     entry.set_object(live_number(entry.object()));
     entry.set_generation(entry.generation() - directory.as_of().salt());
