@@ -22,6 +22,7 @@
 #include "client/names/tree_progress.h"
 #include "client/names/tree_stamps.h"
 #include "platform/linux/offloaded.h"
+#include "protocol/frozen.h"
 
 namespace wick::cli {
 namespace {
@@ -192,6 +193,11 @@ class Exporter {
 
   Result<void> write_link(const Entry& entry, const Branch& parent, const std::string& place) {
     const std::string path = parent.path(entry.name);
+    if (entry.capability.rights == 0 && is_frozen(parent.directory().object)) {
+      return walk_.pass_over(
+          path,
+          Error{Code::denied, "it is a link, which only whoever may bring it back by a rollback can export"});
+    }
     // A name that has been revoked must not come back to life.
     const Result<int64_t> time = names_.directory_time(entry.capability);
     if (!time) return walk_.pass_over(path, time.error());

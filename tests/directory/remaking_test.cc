@@ -172,6 +172,25 @@ TEST(RemakingCases, ARestoreTakesNoOtherHardLinkForTheEndOfAMove) {
   });
 }
 
+TEST(RemakingCases, ARestoreGivesASealedTreeThatHasBeenRemoved) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    must(names.write({names.make("/work/maps"), {"wood"}}, "map"));
+    must(names.set_attributes(names.at("/work/maps"), {.mode = 0750}));
+    must(names.write(names.at("/work/model"), "mesh"));
+    const Target show{names.make("/show")};
+    const Capability sealed = must(names.seal(names.at("/work"), show.child("v1"))).capability;
+    const Picture then = must(picture_of(names, "/show"));
+    const int64_t time = mark_time(cluster);
+    must(names.rename(show.child("v1"), show.child("old")));
+    must(names.remove_tree(show.child("old")));
+    must(trees::restore_at(names.client(), show, time, {.to = names.at("/copy")}));
+    EXPECT_EQ(must(picture_of(names, "/copy")), then);
+    EXPECT_TRUE(names.get("/copy/v1").sealed);
+    must(trees::restore_at(names.client(), show, time, {}));
+    EXPECT_EQ(names.get("/show/v1").capability, sealed);
+  });
+}
+
 TEST(RemakingCases, ASaveThatIsForgottenUnderItsBackupsNameIsGone) {
   with_names([](SimCluster&, NameSpace& names) {
     const Target scene = names.at("/scene");

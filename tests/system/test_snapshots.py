@@ -96,6 +96,13 @@ class Snapshots(MountTest):
             go_back()
             self.assertEqual(self.b.stat().st_mode & 0o777, 0o750)
 
+    def test_the_writers_mount_shows_a_folders_old_time_again(self):
+        os.utime(self.a / "shot", (1e9, 1e9))
+        self.w.create_snapshot(self.name, "monday")
+        shell("cp scene shot/new", cwd=self.a)
+        self.w.roll_back(self.name, "monday")
+        eventually(lambda: (self.a / "shot").stat().st_mtime == 1e9)
+
     def test_a_jobs_hard_links_stay_one_file(self):
         job = self.w.submit(["sh", "-c", "echo x > one; ln one two"], cwd=self.name)
         self.assertEqual(job.wait(60).status, 0)
@@ -106,6 +113,30 @@ class Snapshots(MountTest):
         archive = self.cluster.run("export", f"{self.name}/.snapshots/monday").stdout
         self.cluster.run("import", "-", f"{self.name}/imported", input=archive)
         self.assertTrue(os.path.samefile(self.b / "imported/one", self.b / "imported/two"))
+
+    def test_an_export_names_the_links_that_it_may_not_have(self):
+        user = {"WICK_LOGIN": self.cluster.text("user", "add", "ann")}
+        self.cluster.run("mkdir", "-p", "/film/library", env=user)
+        self.cluster.run("ln", "/film/library", "/film/textures", env=user)
+        self.cluster.run("snapshot", "create", "/users/ann/film", "nightly")
+        said = self.cluster.run("export", "/film/.snapshots/nightly", env=user, status=1).stderr
+        self.assertIn(b"textures is a link", said)
+
+    @known_bug("a link in a snapshot leads to the live tree, even if the snapshot has that tree")
+    def test_its_link_to_a_sealed_tree_outlasts_the_removal_of_that(self):
+        self.cluster.run("seal", f"{self.name}/shot", f"{self.name}/v1")
+        self.cluster.run("ln", f"{self.name}/v1", f"{self.name}/asset")
+        self.w.create_snapshot(self.name, "monday")
+        self.cluster.run("rm", "-r", f"{self.name}/v1")
+        self.cluster.run("cat", f"{self.name}/.snapshots/monday/asset/frames/1")
+
+    @known_bug("a snapshot has neither name of a file that a running task has moved onto its output")
+    def test_it_has_a_file_that_a_task_is_moving(self):
+        job = self.w.submit(["sh", "-c", "mv scene final; sleep 600"], cwd=self.name, outputs=["final"])
+        self.addCleanup(job.kill)
+        eventually(lambda: not (self.b / "scene").exists())
+        self.w.create_snapshot(self.name, "monday")
+        self.assertTrue({"scene", "final"} & set(os.listdir(self.b / ".snapshots/monday")))
 
     def test_a_tree_as_it_was_at_a_time(self):
         before = self.listing(self.b)
@@ -191,7 +222,6 @@ class Snapshots(MountTest):
             self.cluster.run("put", "-", f"/shows/{show}/assets/draft", env=artist)
             self.assertEqual(self.cluster.text("cat", f"{published}/hero/f", env=artist), "final")
 
-    @known_bug("a rollback makes a folder that has left the history anew, and does not reserve it")
     def test_so_is_one_that_has_left_the_history(self):
         published, artist = self.removed_from_show("flea")
         self.cluster.run("forget", "-r", "/shows/flea")

@@ -65,6 +65,7 @@ Result<std::optional<Entry>> RemovedHomes::revive(uint64_t object, bool sealed, 
     if (revived) return *revived;
     // A server of 0.5.0 says `invalid`, and making another directory would leave this one's shares dead.
     const Error& error = revived.error();
+    if (error.code == Code::cross_grant) continue;
     if (!spoils_one_name(error) || error.code == Code::invalid) return fail(error);
   }
   return std::nullopt;

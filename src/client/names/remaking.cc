@@ -12,12 +12,14 @@
 
 #include "client/names/endings.h"
 #include "client/names/name_calls.h"
+#include "client/names/removed_seals.h"
 #include "client/names/scaffold.h"
 #include "client/names/snapshot_calls.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
 #include "protocol/crossing.h"
 #include "protocol/frozen.h"
+#include "wick/shows.h"
 
 namespace wick {
 namespace {
@@ -94,7 +96,9 @@ class Remaker {
     spare_what_has_no_place();
     WICK_TRY(for_folders(0, folders_.size(), &Remaker::fill));
     for (const auto& [serial, names] : hard_links_) WICK_TRY(link_together(names));
-    if (!options_.is_dry_run) WICK_TRY(for_folders(0, folders_.size(), &Remaker::set_time));
+    if (options_.is_dry_run) return changed_;
+    if (options_.path) WICK_TRY(for_folders(0, folders_.size(), &Remaker::reserve_again, 1));
+    WICK_TRY(for_folders(0, folders_.size(), &Remaker::set_time));
     return changed_;
   }
 
@@ -133,7 +137,9 @@ class Remaker {
       Folder& folder = folders_[first + index];
       folder.is_passed_over |= folder.parent != nullptr && folder.parent->is_passed_over && !folder.live;
       if (folder.is_passed_over) return {};
-      const Result<void> done = (this->*step)(folder);
+      Result<void> done = (this->*step)(folder);
+      // A reserved folder, or one with a longer retention, refuses a move at every run.
+      if (!done && done.error().code == Code::cross_grant) done.error().code = Code::denied;
       if (done || folder.parent == nullptr) return done;
       folder.is_passed_over = true;
       return progress_.pass_over(folder.path, done);
@@ -269,11 +275,34 @@ class Remaker {
     std::optional<Entry> made =
         WICK_TRY(removed_.revive(identity_of(folder.past), folder.past.sealed, target, progress_));
     if (!made) {
-      made =
-          WICK_TRY(progress_.note(folder.past.sealed ? trees::seal(client_, {folder.past.capability}, target)
-                                                     : names_.mkdir(target, attributes_of(folder.past))));
+      made = WICK_TRY(progress_.note(folder.past.sealed ? copy_sealed(folder, target)
+                                                        : names_.mkdir(target, attributes_of(folder.past))));
     }
     return settle_in(folder, note_home(target.start, *made));
+  }
+
+  Result<Entry> copy_sealed(const Folder& folder, const Target& target) const {
+    const Capability& original = folder.past.capability;
+    const auto found = name_calls::describe(client_, original);
+    if (!found && found.error().code == Code::not_found && !is_frozen(original.object))
+      return copy_removed_seal(client_, folder.past, folder.stored, target);
+    return trees::seal(client_, {original}, target);
+  }
+
+  // One that has been made anew has no guard. This reserves all that is below it too.
+  Result<void> reserve_again(Folder& folder) {
+    const auto was_made_reserved = [](const Folder& each) {
+      return each.past.is_reserved && each.live && each.live->object != identity_of(each.past);
+    };
+    if (folder.parent == nullptr || !was_made_reserved(folder) || was_made_reserved(*folder.parent))
+      return {};
+    if (homes_.at(folder.live->object).entry.is_reserved) return {};
+    Target target = options_.path.value();
+    const auto end = std::ssize(target.names);
+    for (const Folder* each = &folder; each->parent != nullptr; each = each->parent)
+      target.names.insert(target.names.begin() + end, each->past.name);
+    goes_ahead("restore", folder.path);
+    return progress_.note(Shows(client_).reserve(target));
   }
 
   Result<void> settle_in(Folder& folder, Home& home) {

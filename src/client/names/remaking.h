@@ -32,6 +32,7 @@ struct RemakeOptions {
   bool is_dry_run = false;
   // Hears of each change: "restore" or "remove", and the path.
   std::function<void(std::string_view verb, std::string_view path)> tell = {};
+  std::optional<Target> path = std::nullopt;  // Of the top. Folders in a show are reserved again by it.
   bool is_copy = false;  // The original stays as it is, so none of its removed directories is revived.
   // A removed directory whose history counts as the tree's.
   std::optional<Capability> former_top = std::nullopt;

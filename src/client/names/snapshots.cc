@@ -117,7 +117,7 @@ Result<RolledBack> Snapshots::roll_back(const Target& tree, std::string_view nam
   const uint32_t mode = WICK_TRY(mode_in_snapshot(client_, home, name));
   return with_way_back(client_, {top}, progress, [&]() -> Result<uint64_t> {
     uint64_t changed = WICK_TRY(remake_top(client_, tree, home, mode, progress));
-    changed += WICK_TRY(remake_tree(client_, past, past_top, top, progress));
+    changed += WICK_TRY(remake_tree(client_, past, past_top, top, progress, {.path = tree}));
     // After an error it must still be there, for the rollback to be run again.
     hold.let_go();
     return changed;

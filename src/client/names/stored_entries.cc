@@ -24,13 +24,19 @@ Result<std::vector<ListedEntry>> list_all(const Client& client, const Capability
   }
 }
 
+proto::StoredEntry to_wire(const StoredEntry& entry) {
+  proto::StoredEntry wire;
+  wire.set_directory(entry.directory.wire());
+  wire.set_name(entry.name);
+  wire.set_version(entry.version);
+  return wire;
+}
+
 Result<Entry> put_back(const Client& client, const Capability& directory, const std::string& name,
                        const PutBack& what) {
   proto::PutBackRequest request;
   request.set_name(name);
-  request.mutable_from()->set_directory(what.from.directory.wire());
-  request.mutable_from()->set_name(what.from.name);
-  request.mutable_from()->set_version(what.from.version);
+  *request.mutable_from() = to_wire(what.from);
   if (what.attributes.mode) request.set_mode(*what.attributes.mode);
   if (what.attributes.modified) request.set_modified(*what.attributes.modified);
   if (what.leads_to) request.set_leads_to(what.leads_to->wire());

@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "protocol/directory.pb.h"
+#include "protocol/snapshot.pb.h"
 #include "wick/names.h"
 
 namespace wick {
@@ -24,6 +24,8 @@ struct StoredEntry {
   std::string name;
   uint64_t version = 0;
 };
+
+proto::StoredEntry to_wire(const StoredEntry& entry);
 
 struct PutBack {
   StoredEntry from;

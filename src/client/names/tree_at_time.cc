@@ -336,6 +336,7 @@ Result<RolledBack> trees::restore_at(const Client& client, const Target& tree, i
         "the directory has been moved since, or a part of its path has, so it had another name then");
   RemakeOptions how{
       .is_dry_run = options.is_dry_run, .tell = options.tell, .is_copy = options.to.has_value()};
+  if (!options.to) how.path = tree;
   if (is_in_place && top.present->capability.same_object(past_top)) {
     how.spared = WICK_TRY(past.spare_strays());
   } else if (!options.to && !name_calls::describe(client, past_top)) {

@@ -390,6 +390,9 @@ void Publisher::mark_saved(Inode& inode) {
   Loop& loop = client_.session.loop();
   ++loop.counter("mount_files_published_total");
   if (inode.parent) committer_.note_saved(inode.parent->entry.capability, inode.entry);
+  // The servers' time has the change now, even if another machine then sets it back to what it was.
+  if (inode.parent && inode.parent->directory->own_time && !for_job_)
+    inode.parent->directory->own_time->servers_then = INT64_MIN;
   if (const InodeRef next = writing.continued_by.lock(); next && next->unpublished())
     next->writing->go_on_from(inode.entry, next->entry);
   inode.mode_set = false;

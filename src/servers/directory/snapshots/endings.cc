@@ -5,6 +5,7 @@
 #include "servers/directory/history.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/snapshots/stored_entries.h"
 #include "servers/directory/versions.h"
 #include "servers/directory/viewer.h"
 
@@ -103,6 +104,30 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
     };
     view.scan(prefix + request.after() + (request.after().empty() ? "" : std::string(1, '\0')),
               prefix_end(prefix), add);
+    if (!has_grants) return held_up();
+    return page;
+  });
+}
+
+Result<proto::RemovedSeal> list_removed_seal(NameGroup& names, const Call& call,
+                                             const proto::RemovedSealRequest& request) {
+  constexpr int kNamesInAPage = 256;
+  const Capability parent = WICK_TRY(Capability::from_wire(request.removal().directory()));
+  const stored::Entry home = WICK_TRY(read_stored(names, request.removal())).entry();
+  const Viewer viewer(names, call);
+  return names.read([&](View& view) -> Result<proto::RemovedSeal> {
+    const stored::Directory directory = WICK_TRY(open_even_if_removed(view, names, call.capability));
+    if (!directory.removed() || !directory.sealed() || !home.home() || home.object() != call.object() ||
+        directory.parent() != parent.object)
+      return fail(Code::not_found, "the directory has been removed under another name, or restored");
+    proto::RemovedSeal page;
+    page.set_modified(directory.modified());
+    bool has_grants = true;
+    WICK_TRY(scan_entries(
+        view, call.object(), directory, request.after(), [&](std::string_view name, const auto& entry) {
+          has_grants &= viewer.show(call.capability, directory, name, entry, *page.add_entries());
+          return page.entries_size() < kNamesInAPage;
+        }));
     if (!has_grants) return held_up();
     return page;
   });

@@ -80,7 +80,7 @@ bool is_due(const stored::SnapshotSchedule& schedule, int64_t now) {
 Result<void> SnapshotService::verify(Call& call) {
   WICK_TRY(check_request_size(call.message.body, kRequestLimits));
   call.generation = WICK_TRY(names_.read([&](View& view) {
-                      if (call.operation == kListEndingsCall)
+                      if (call.operation == kListEndingsCall || call.operation == kListRemovedSealCall)
                         return open_even_if_removed(view, names_, call.capability);
                       return open_directory(view, names_, call.capability,
                                             call.operation == kRenewCall || call.operation == kGiveBackCall);
@@ -253,6 +253,11 @@ Result<proto::Changed> SnapshotService::put_back(Call& call, const proto::PutBac
     Plan plan = WICK_TRY(Planner(names_, placement_, call, request.origin().claimant()).put_back(request));
     return coordinator_.carry_out(std::move(plan), call, request.origin());
   });
+}
+
+Result<proto::RemovedSeal> SnapshotService::list_removed_seal(Call& call,
+                                                              const proto::RemovedSealRequest& request) {
+  return directory::list_removed_seal(names_, call, request);
 }
 
 Result<proto::Endings> SnapshotService::list_endings(Call& call, const proto::EndingsRequest& request) {

@@ -29,6 +29,7 @@ class SnapshotService : public proto::DirectorySnapshotsService {
   Result<proto::Granted> unseal(Call& call, const proto::SnapshotRequest& request) override;
   Result<proto::Nothing> hold(Call& call, const proto::SnapshotHoldRequest& request) override;
   Result<proto::Changed> put_back(Call& call, const proto::PutBackRequest& request) override;
+  Result<proto::RemovedSeal> list_removed_seal(Call& call, const proto::RemovedSealRequest& request) override;
   Result<proto::Endings> list_endings(Call& call, const proto::EndingsRequest& request) override;
   Result<proto::Granted> borrow(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> renew(Call& call, const proto::Nothing& request) override;
