@@ -9,6 +9,7 @@
 #include <map>
 
 #include "cli/archive_places.h"
+#include "cli/archive_shares.h"
 #include "cli/durable.h"
 #include "cli/file_transfer.h"
 #include "cli/output.h"
@@ -111,8 +112,22 @@ class Exporter {
     return level.page[level.taken++];
   }
 
-  Result<void> begin(const TarEntry& entry) {
+  Result<void> begin(TarEntry entry) {
+    add_shares(entry);
     return offloaded(loop_, [&] { return tar_.begin(entry); });
+  }
+
+  // Bytes that are sealed, or copied from outside, are the archive's own.
+  Result<void> note_shares(const Entry& entry, const Branch& parent) {
+    if (levels_.back().copy != 1 || entry.home || levels_.back().directory.sealed) return {};
+    auto shares = WICK_TRY(share_reader_.shares_behind(levels_.front().branch, parent.directory(), entry));
+    if (!shares.empty()) shares_[parent.path(entry.name)] = std::move(shares);
+    return {};
+  }
+
+  void add_shares(TarEntry& entry) {
+    if (auto shares = shares_.extract(entry.path); shares && entry.type != TarEntry::Type::directory)
+      entry.shares = std::move(shares.mapped());
   }
 
   Result<Level> open(Entry directory, Result<Branch> branch) {
@@ -162,6 +177,8 @@ class Exporter {
   Result<void> write_entry(const Entry& entry, const Branch& parent) {
     if (is_scaffold(entry)) return {};
     const std::string path = parent.path(entry.name);
+    if (entry.kind == EntryKind::directory || entry.kind == EntryKind::file)
+      WICK_TRY(note_shares(entry, parent));
     if (entry.kind == EntryKind::directory) return write_directory(entry, parent);
     if (const auto room = parent.require_room_below(); !room) return walk_.pass_over(path, room);
     copy_ = levels_.back().copy;
@@ -259,6 +276,7 @@ class Exporter {
   Result<bool> write_file(const Entry& file, const std::string& path) {
     const std::shared_ptr<void> hold = Files(client_).hold(file.file());
     TarEntry header{path, TarEntry::Type::file, file.size, file.mode, file.modified};
+    add_shares(header);
     bool begun = false;
     uint64_t written = 0;
     const auto skip_to = [&](uint64_t offset) -> Result<void> {
@@ -302,6 +320,8 @@ class Exporter {
   size_t copies_ = 0;
   Rights top_rights_ = 0;
   ArchivePlaces places_{client_};
+  ShareReader share_reader_{client_, places_};
+  std::map<std::string, std::vector<std::string>> shares_;  // Of the paths that are still to be written.
   std::vector<Link> links_;
   std::vector<Lent> lent_;
   size_t copy_ = 0;                                                // That of the name which is being written.

@@ -17,6 +17,7 @@
 #include <ranges>
 #include <set>
 
+#include "cli/archive_shares.h"
 #include "cli/file_transfer.h"
 #include "cli/local_file.h"
 #include "cli/output.h"
@@ -144,6 +145,9 @@ class Importer {
     finish_directories(true);
     for (const auto& [place, link] : links_) {
       if (outcome_) settle(link.path, link_directory(link, place));
+    }
+    for (const auto& [place, file] : shared_files_) {
+      if (outcome_ && !passed_over_.contains(place)) settle(file.path, tie(file, place));
     }
     finish_directories(false);
     check_expected();
@@ -305,6 +309,7 @@ class Importer {
     saved_.wait_for([&] { return !saving_.contains(place) && saving_.size() < kSavedAtOnce; });
     passed_over_.erase(place);
     links_.erase(place);
+    shared_files_.erase(place);
     const Directory* parent = WICK_TRY(parent_of(place));
     // The directory has been reported already.
     if (parent != nullptr && !parent->capability) return {};
@@ -319,6 +324,7 @@ class Importer {
     }
     if (parent == nullptr) return fail(Code::is_directory, "it would replace the target");
     const Target target = parent->target_of(place);
+    if (!entry.shares.empty() && entry.type != Type::symlink) shared_files_.emplace(place, entry);
     if (entry.type == Type::hard_link) return link(entry, place, target);
     if (leads_to_directory) {
       links_.emplace(place, entry);
@@ -402,13 +408,17 @@ class Importer {
       return fail(Code::not_directory, "it is a link to a directory that was passed over");
     const Target target = WICK_TRY(parent_of(place))->target_of(place);
     if (const Result<Entry> old = names_.lookup(target)) {
-      if (old->capability.same_object(directory.capability)) return {};
+      if (old->capability.same_object(directory.capability)) return tie(link, place);
       return fail(Code::exists,
                   "it is a link to " + path_of(leads_to) + " in the archive, but the name is in use");
     }
     const Capability granted = WICK_TRY(restricted(directory.capability, *link.link_rights));
     WICK_TRY(walk_.note(names_.link(target, granted, {.if_version = 0, .mode = link.mode})));
-    return {};
+    return tie(link, place);
+  }
+
+  Result<void> tie(const TarEntry& entry, const Place& place) {
+    return tie_to_shares(client_, top_, entry, WICK_TRY(parent_of(place))->target_of(place));
   }
 
   Result<Capability> restricted(const Capability& capability, Rights keep) {
@@ -618,7 +628,8 @@ class Importer {
   Names names_{client_};
   std::map<Place, Directory> directories_;
   std::map<Place, Expected> expected_;
-  std::map<Place, TarEntry> links_;  // To directories.
+  std::map<Place, TarEntry> links_;         // To directories.
+  std::map<Place, TarEntry> shared_files_;  // Those that end with a share.
   Spool spool_;
   Losses losses_;
   std::set<Place> saving_;

@@ -4,6 +4,7 @@
 #include <archive.h>
 #include <archive_entry.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "cli/local_file.h"
@@ -28,6 +30,8 @@ constexpr char kSealedAttribute[] = "user.wick.sealed";
 // Exports of 0.4.0 have it for a time in the last second of 1969.
 constexpr char kTimeAttribute[] = "user.wick.nanoseconds";
 constexpr char kLinkAttribute[] = "user.wick.link";
+constexpr char kSharesAttribute[] = "user.wick.shares";
+constexpr std::string_view kBetweenShares = "//";
 constexpr int kBufferSize = 1 << 20;
 constexpr int kTarBlock = 512;
 
@@ -73,10 +77,17 @@ std::optional<Rights> link_rights_of(archive_entry* entry) {
   });
 }
 
+std::vector<std::string> shares_of(archive_entry* entry) {
+  std::vector<std::string> shares;
+  for (const auto path : std::views::split(attribute(entry, kSharesAttribute).value_or(""), kBetweenShares))
+    shares.emplace_back(path.begin(), path.end());
+  return shares;
+}
+
 bool has_foreign_attributes(archive_entry* entry) {
-  const auto own =
-      std::ranges::count_if(std::array<const char*, 3>{kSealedAttribute, kTimeAttribute, kLinkAttribute},
-                            [&](const char* name) { return attribute(entry, name).has_value(); });
+  const auto own = std::ranges::count_if(
+      std::array<const char*, 4>{kSealedAttribute, kTimeAttribute, kLinkAttribute, kSharesAttribute},
+      [&](const char* name) { return attribute(entry, name).has_value(); });
   return archive_entry_xattr_count(entry) > own || archive_entry_acl_types(entry) != 0;
 }
 
@@ -207,6 +218,10 @@ Result<void> TarWriter::begin(const TarEntry& entry) {
     const std::string letters = rights_text(*entry.link_rights);
     archive_entry_xattr_add_entry(header.get(), kLinkAttribute, letters.data(), letters.size());
   }
+  if (!entry.shares.empty()) {
+    const std::string paths = fmt::format("{}", fmt::join(entry.shares, kBetweenShares));
+    archive_entry_xattr_add_entry(header.get(), kSharesAttribute, paths.data(), paths.size());
+  }
   // libarchive shortens a sparse entry's long path unless that is text, so such a file's holes are written
   // out.
   if (entry.data && in_utf8([&] { return std::mbstowcs(nullptr, entry.path.c_str(), 0); }) != SIZE_MAX) {
@@ -318,6 +333,7 @@ Result<std::optional<TarEntry>> TarReader::next() {
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
       is_sealed(header),
       link_rights_of(header),
+      shares_of(header),
       std::nullopt,
       has_other_owner(header),
       has_foreign_attributes(header)};

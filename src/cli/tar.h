@@ -33,6 +33,8 @@ struct TarEntry {
   // For a name that `wick ln` or `wick seal` has made. To other programs it is a hard link if it shares a
   // file, and a relative symlink if it leads to a directory. The letters travel as user.wick.link.
   std::optional<Rights> link_rights = std::nullopt;
+  // The paths of the directories whose revocation would end the name. They travel as user.wick.shares.
+  std::vector<std::string> shares = {};
   // Only written. If a file has holes, these are the ranges between them, in order, and may be none.
   std::optional<std::vector<Range>> data = std::nullopt;
   // These two are only read.
