@@ -58,6 +58,19 @@ void FileLock::lose() {
   hooks_.lost({keys.begin(), keys.end()});
 }
 
+bool FileLock::drop_those_cut_off() {
+  std::vector<Owner> owners = hooks_.cut_off();
+  std::erase_if(owners, [&](Owner each) { return !owners_.contains(each); });
+  if (owners.empty()) return true;
+  if (owners.size() == owners_.size()) {
+    lose();
+    return false;
+  }
+  for (const Owner each : owners) limit(each, {});
+  hooks_.lost(owners);
+  return true;
+}
+
 // A change whose outcome is unknown may yet take effect. That does no harm while all that it rested on is
 // still locked, but nobody may have such a range again until the change can no longer happen.
 bool FileLock::is_unsettled() const {
@@ -270,6 +283,7 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
   };
   if (!give_back()) {
     hooks_.finish_unlocks();
+    if (!give_back() && !drop_those_cut_off()) return Claim::answer(proto::RecallReply::UNKNOWN);
     changed_.wait_for(give_back, request.waits() ? latest : Instant::min());
   }
   if (is_unsettled()) std::ignore = call_off_changes(client_.session.loop().now() + kClaimSilence);

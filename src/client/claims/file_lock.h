@@ -34,6 +34,8 @@ class FileLock {
     std::function<void()> finish_unlocks = [] {};
     // These owners have lost their locks, and must be kept from changing anything. Never blocks.
     std::function<void(const std::vector<Owner>&)> lost = [](const auto&) {};
+    // The owners who hold their locks through a share that has ended. It may block.
+    std::function<std::vector<Owner>()> cut_off = [] { return std::vector<Owner>(); };
     // What to tell those who wait for this owner. Never blocks.
     std::function<Waits(Owner)> waits_ahead = [](Owner) { return Waits(); };
   };
@@ -93,6 +95,8 @@ class FileLock {
   proto::RecallReply recalled(const proto::RecallRequest& request);
   void take_new_claim();
   void lose();
+  // False if no owner is left, and the claim has been lost.
+  bool drop_those_cut_off();
   bool is_unsettled() const;
   Result<void> call_off_changes(Instant deadline);
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "client/files/draft_base.h"
 #include "client/files/draft_patches.h"
 #include "client/files/draft_piece.h"
 #include "client/files/file_cache.h"
@@ -169,6 +170,12 @@ class ChunkedDraft : public Draft {
     patches_.erase(0);
     staging_.reset();
     rebase(file);
+  }
+
+  void read_base_with(const Capability& capability) {
+    if (!base_.capability.same_object(capability)) return;
+    base_.capability = capability;
+    base_hold_ = cache_.holds.hold(capability);
   }
 
  private:
@@ -490,6 +497,10 @@ class ChunkedDraft : public Draft {
 };
 
 }  // namespace
+
+void files::read_base_with(Draft& draft, const Capability& capability) {
+  dynamic_cast<ChunkedDraft&>(draft).read_base_with(capability);
+}
 
 std::unique_ptr<Draft> Files::draft(const File* base) {
   return std::make_unique<ChunkedDraft>(client_, base);

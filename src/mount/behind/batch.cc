@@ -115,7 +115,11 @@ BatchCall write_batch(const Client& client, Batch& batch,
       auto& [name, change] = named;
       if (const auto* rename = std::get_if<Batch::Rename>(&change.what)) {
         proto::RenameRequest& request = *wire.add_renames();
-        request.set_from_directory(rename->from_directory.wire());
+        // The directory may have been given a new capability since.
+        const auto source = batch.parts.find(rename->from_directory.object);
+        request.set_from_directory((source == batch.parts.end() ? rename->from_directory
+                                                                : source->second.directory->entry.capability)
+                                       .wire());
         request.set_from_name(rename->from_name);
         request.set_name(name);
         request.set_changed(change.changed);

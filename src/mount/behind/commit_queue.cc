@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "client/leases/permits.h"
+#include "mount/files/revoked_folders.h"
 #include "mount/tree.h"
 #include "protocol/claim_limits.h"
 #include "protocol/outage.h"
@@ -284,8 +285,18 @@ Result<void> CommitQueue::publish_unclaimed(Batch& batch) {
 
 Result<void> CommitQueue::commit_together(Batch& batch) {
   std::vector<InodeRef> drafts;
-  for (const Batch::Part& part : batch.parts | std::views::values)
+  std::vector<InodeRef> used;
+  for (const Batch::Part& part : batch.parts | std::views::values) {
     std::ranges::copy(drafts_of(part), std::back_inserter(drafts));
+    used.push_back(part.directory);
+  }
+  // Only a draft with saved bytes needs a capability of its own.
+  std::ranges::copy_if(drafts, std::back_inserter(used),
+                       [](const InodeRef& draft) { return draft->writing->has_saved_bytes; });
+  return past_revocations(tree_.client, tree_.inodes, used, [&] { return send_once(batch, drafts); });
+}
+
+Result<void> CommitQueue::send_once(Batch& batch, const std::vector<InodeRef>& drafts) {
   WICK_TRY(retry(
       {tree_.loop, kUploadPause}, [&] { return uploads_.finish(drafts); },
       [this](const Error& error) { return is_outage(error) && tree_.loop.now() < deadline_.get(); }));

@@ -82,6 +82,7 @@ class CommitQueue {
   std::vector<ClaimedNameRef> names_ending_with(const Batch& batch) const;
   Result<void> commit(Batch& batch);
   Result<void> commit_together(Batch& batch);
+  Result<void> send_once(Batch& batch, const std::vector<InodeRef>& drafts);
   Result<void> publish_unclaimed(Batch& batch);
   void take_entry(const BatchCall::Place& place, Entry entry);
   void give_up(Batch& batch, const Error& cause);

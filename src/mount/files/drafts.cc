@@ -23,7 +23,7 @@ bool is_inside(const Inode& inode, const Inode& directory) {
 
 }  // namespace
 
-Drafts::Drafts(const Client& client, const Surroundings& around, const Inodes& inodes, Publisher& publisher,
+Drafts::Drafts(const Client& client, const Surroundings& around, Inodes& inodes, Publisher& publisher,
                Turns& turns)
     : client_(client),
       loop_(client.session.loop()),

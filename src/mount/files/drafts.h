@@ -29,7 +29,7 @@ struct Surroundings {
 
 class Drafts {
  public:
-  Drafts(const Client& client, const Surroundings& around, const Inodes& inodes, Publisher& publisher,
+  Drafts(const Client& client, const Surroundings& around, Inodes& inodes, Publisher& publisher,
          Turns& turns);
 
   // Blocks until the earlier closes have been committed. An isolated job's changes of names wait here. The
@@ -173,7 +173,7 @@ class Drafts {
   Client client_;
   Loop& loop_;
   const ProcessFacts& processes_;
-  const Inodes& inodes_;
+  Inodes& inodes_;
   Publisher& publisher_;
   Pages& pages_;
   Sink& sink_;

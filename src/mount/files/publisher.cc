@@ -92,7 +92,7 @@ Result<void> Publisher::publish(Inode& inode) {
 Result<void> Publisher::publish_queued(Inode& inode) {
   WICK_CHECK(inode.unpublished() && inode.parent);
   const auto operation = while_lock_holds(client_, inode);
-  WICK_TRY(past_revocations(client_, inode.parent, [&] { return save(inode); }));
+  WICK_TRY(past_revocations(client_, inodes_, inode, [&] { return save(inode); }));
   published(inode);
   return {};
 }
@@ -119,7 +119,8 @@ Result<void> Publisher::publish_empty(Inode& inode) {
   options.if_version = 0;
   options.rewrite.reset();
   const Upload nothing = WICK_TRY(Files(client_).draft()->upload());
-  const Entry saved = WICK_TRY(committer_.change(inode.target(), nothing, options));
+  const Entry saved = WICK_TRY(past_revocations(
+      client_, inodes_, inode, [&] { return committer_.change(inode.target(), nothing, options); }));
   committer_.note_saved(inode.parent->entry.capability, saved);
   writing.go_on_from(saved, inode.entry);
   writing.reservation = nullptr;
@@ -195,9 +196,10 @@ bool Publisher::has_upload(const Inode& inode) const {
 
 Result<void> Publisher::publish_together(std::span<const InodeRef> inodes) {
   const auto is_with_first = [&](const InodeRef& inode) { return inode->parent == inodes.front()->parent; };
-  std::vector<Entry> entries =
-      WICK_TRY(std::ranges::all_of(inodes, is_with_first) ? name_in_one_directory(inodes)
-                                                          : name_in_several_directories(inodes));
+  std::vector<Entry> entries = WICK_TRY(past_revocations(client_, inodes_, inodes, [&] {
+    return std::ranges::all_of(inodes, is_with_first) ? name_in_one_directory(inodes)
+                                                      : name_in_several_directories(inodes);
+  }));
   if (entries.size() != inodes.size()) return fail(Code::outcome_unknown, "the reply is malformed");
   for (size_t index = 0; index < inodes.size(); ++index) {
     take_entry(*inodes[index], std::move(entries[index]));

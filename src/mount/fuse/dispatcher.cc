@@ -110,6 +110,17 @@ Result<void> check_membership(const InodeRef& inode) {
 }
 Result<void> check_membership(const Place& place) { return check_membership(place.parent); }
 
+// As `past_revocations`, for a request about a file that is open or has a draft.
+Result<void> by_working_path(Tree& /*tree*/, const auto& attempt, const auto&... /*other*/) {
+  return attempt();
+}
+Result<void> by_working_path(Tree& tree, const auto& attempt, const InodeRef& file, const auto&... /*rest*/) {
+  if (!file || file->directory || (!file->writing && file->handles == 0)) return attempt();
+  // A job's close is answered before the servers could refuse it.
+  if (has_lost_its_path(tree.client, *file)) find_working_path(tree.client, tree.inodes, *file);
+  return past_revocations(tree.client, tree.inodes, *file, attempt);
+}
+
 template <typename Operation, typename... Arguments>
 void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   if (dispatcher(raw).tree.locks.refuses(fuse_req_ctx(raw)->pid)) {
@@ -119,12 +130,15 @@ void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto until_fenced = [operation = std::forward<Operation>(operation)](
                                 Tree& tree, Request& request, const auto&... rest) -> Result<void> {
     if (tree.locks.is_fenced_thread(request.thread())) return request.refuse(EIO);
-    Result<void> is_member;
-    std::ignore = ((is_member = check_membership(rest)) && ...);
-    if (!is_member) return is_member;
-    const Claimant::Operation fenceable(*tree.client.claimant,
-                                        [&] { return tree.locks.is_fenced_thread(request.thread()); });
-    return operation(tree, request, rest...);
+    const auto attempt = [&]() -> Result<void> {
+      Result<void> is_member;
+      std::ignore = ((is_member = check_membership(rest)) && ...);
+      if (!is_member) return is_member;
+      const Claimant::Operation fenceable(*tree.client.claimant,
+                                          [&] { return tree.locks.is_fenced_thread(request.thread()); });
+      return operation(tree, request, rest...);
+    };
+    return by_working_path(tree, attempt, rest...);
   };
   start_even_if_fenced(raw, until_fenced, std::forward<Arguments>(arguments)...);
 }

@@ -124,6 +124,7 @@ class Locks {
   void keep_from_late_naming(const Inode& inode) const;
   void leave_notes(const LockedFile& file, FileLock::Owner owner, Holder& holder);
   void fence(LockedFile& file, const std::vector<FileLock::Owner>& owners);
+  std::vector<FileLock::Owner> owners_cut_off(const LockedFile& file);
   std::optional<SoundOpens> sound_opens(const Inode& inode) const;
   bool is_fenced_by(const LostHolder& lost, pid_t process) const;
   const LostHolder* loss_of(pid_t thread) const;

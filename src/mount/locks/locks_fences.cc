@@ -5,6 +5,7 @@
 
 #include "client/claims/claimant.h"
 #include "mount/files/handles.h"
+#include "mount/files/revoked_folders.h"
 #include "mount/tree.h"
 #include "protocol/safety_times.h"
 
@@ -12,6 +13,8 @@ namespace wick::mount {
 namespace {
 
 constexpr Duration kCheckPeriod = 100ms;
+// Somebody is waiting for the answer to a recall, which is the usual one if the servers are silent.
+constexpr Duration kPatienceWithShares = 200ms;
 
 }  // namespace
 
@@ -65,6 +68,18 @@ bool Locks::admits_stores(const Inode& inode) const {
   }
   if (cause && inode.writing) inode.writing->lost_lock = cause;
   return !cause;
+}
+
+std::vector<FileLock::Owner> Locks::owners_cut_off(const LockedFile& file) {
+  std::map<InodeRef, std::vector<FileLock::Owner>> by_inode;
+  for (const auto& [owner, holder] : file.holders) by_inode[holder.inode].push_back(owner);
+  Client hurried = tree_.client;
+  hurried.finish_by = tree_.loop.now() + kPatienceWithShares;
+  std::vector<FileLock::Owner> cut_off;
+  for (const auto& [inode, owners] : by_inode) {
+    if (has_no_path(hurried, tree_.inodes, inode)) std::ranges::copy(owners, std::back_inserter(cut_off));
+  }
+  return cut_off;
 }
 
 void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) {
