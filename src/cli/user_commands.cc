@@ -220,10 +220,6 @@ Result<void> user_remove_command(Command& command) {
     if (user->has_root() && user->root().directory() == 0)
       print_error(
           "this user's root is not on record, so it has not been revoked; use `wick cap revoke` on it");
-    if (const auto own = own_root_of(client, *user); user->root().own() && own && !*own)
-      print_error(
-          "this user's root had been removed, so it has not been revoked; if you restore it, use `wick cap "
-          "revoke` on it");
     return {};
   });
 }

@@ -61,6 +61,11 @@ enum class Gate : ProtocolVersion {
   inventories = 7,
   // The revocation or destruction of a file, and the removal of a snapshot, carry their caller's fences.
   fenced_removals = 7,
+  // The end of a directory's shares or of a login is queued by the command that causes it, and the servers
+  // finish it. Grants get their numbers in blocks.
+  queued_endings = 7,
+  // A claim stores the grant through which it was taken.
+  claims_with_grants = 7,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

@@ -122,12 +122,16 @@ class Group {
   virtual GroupId id() const = 0;
   virtual const Port& port() const = 0;
 
-  // These four are for start-up, before `Replicas::start`. `commands` is null if the machine only stores
+  // These five are for start-up, before `Replicas::start`. `commands` is null if the machine only stores
   // their bytes.
   virtual void add_machine(MachineId id, StateMachine& machine, Schema commands) = 0;
   virtual void add_service(Service& service) = 0;
   // Surrounds every call that reaches a service.
   virtual void set_gate(Server::Wrapper gate) = 0;
+  // A durable call's success, even a stored one, leaves only once `finish` has succeeded. After an error the
+  // outcome is unknown, so the call comes again.
+  using Finisher = std::function<Result<void>(const Call& call, std::string_view reply)>;
+  virtual void set_finisher(Finisher finish) = 0;
   // Runs `duty` as a thread each time this server starts leading, once it has applied all earlier entries,
   // and cancels it when the server stops leading.
   virtual void while_leading(std::function<void()> duty) = 0;

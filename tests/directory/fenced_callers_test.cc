@@ -61,7 +61,6 @@ TEST(FencedCallers, AFenceThatComesAfterTheCheckStillStopsThem) {
 }
 
 TEST(FencedCallers, ARevocationThatAFenceOvertakesEndsNoShares) {
-  bool is_half_done = false;
   with_names([&](SimCluster& cluster, NameSpace& names) {
     const Capability folder = names.make("/shared");
     const Capability share = must(names.share(folder, kRead));
@@ -74,9 +73,8 @@ TEST(FencedCallers, ARevocationThatAFenceOvertakesEndsNoShares) {
     });
     const bool is_revoked = Names(job).revoke({folder}).has_value();
     EXPECT_EQ(names.info(folder).has_value(), !is_revoked);
-    is_half_done = !is_revoked && !names.info(share);
+    EXPECT_EQ(names.info(share).has_value(), !is_revoked);
   });
-  if (is_half_done) GTEST_SKIP() << "expected failure: the shares end before the revocation meets its fence";
 }
 
 TEST(FencedCallers, NeedNoRightToWriteToBeStopped) {

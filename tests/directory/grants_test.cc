@@ -3,7 +3,9 @@
 #include "client/leases/leases.h"
 #include "client/leases/removed_accounts.h"
 #include "client/names/custody.h"
+#include "client/names/still_tree.h"
 #include "directory/users.h"
+#include "protocol/inventory.wick.h"
 #include "servers/common/callers.h"
 #include "servers/run/job_root.h"
 
@@ -287,6 +289,89 @@ TEST(Grants, ARevocationOutlastsTheLossOfAnyLeaderAtAnyMoment) {
   }
 }
 
+TEST(Grants, ARemovalEndsTheUsersSharesThoughTheirRootHasGone) {
+  with_studio([](Studio& studio) {
+    User third(studio.cluster, "third");
+    const Capability passed_on = must(studio.guest.names.share(studio.sub, kRead));
+    must(studio.founder.unlink(studio.founder.at("/users/guest/shared")));
+    must(studio.founder.unlink(studio.founder.at("/users/guest")));
+    EXPECT_OK(third.names.read({passed_on, {"f"}}));
+    must(must(Admin::of(studio.cluster.client())).remove_account("guest"));
+    EXPECT_CODE(third.names.read({passed_on, {"f"}}), Code::bad_capability);
+    EXPECT_OK(third.names.read({studio.share, {"sub", "f"}}));
+  });
+}
+
+TEST(Grants, TheServersFinishARevocationWhoseCallerHasGone) {
+  with_studio([](Studio& studio) {
+    SimCluster& cluster = studio.cluster;
+    Client hurried = cluster.client();
+    hurried.timeout = 2s;
+    std::vector<std::string> stopped = cluster.names(Role::server);
+    Threads stopper(cluster.loop());
+    stopper.spawn([&] {
+      while (cluster.world().total("grants_ended_total") == 0) cluster.loop().sleep_for(100us);
+      for (const std::string& name : stopped) cluster.kill(name);
+    });
+    EXPECT_CODE(Names(hurried).revoke(studio.founder.at("/tree")), Code::outcome_unknown);
+    for (const std::string& name : stopped) cluster.restart(name);
+    cluster.wait_until_serving();
+    EXPECT_TRUE(cluster.eventually([&] { return !studio.guest.names.info(studio.file); }));
+    studio.share_again();
+  });
+}
+
+TEST(Grants, TheLinksThatAUserHasListedEndInBlocksAndEachByItself) {
+  with_studio([](Studio& studio) {
+    constexpr int kLinks = 300;
+    for (int number = 0; number < kLinks; ++number) {
+      const std::string name = std::to_string(number);
+      must(studio.founder.link(studio.founder.at("/tree/sub/" + name),
+                               studio.founder.make("/assets/" + name)));
+    }
+    User other(studio.cluster, "other");
+    const Capability sub = must(studio.founder.share(studio.founder.get("/tree/sub").capability, kRead));
+    const std::vector<Entry> others = must(other.names.list_page(sub, ""));
+    const std::vector<Entry> guests = must(studio.guest.names.list_page(studio.sub, ""));
+    const auto working = [](User& user, const std::vector<Entry>& entries) {
+      return std::ranges::count_if(
+          entries, [&](const Entry& each) { return each.name != "f" && user.names.info(each.capability); });
+    };
+    must(studio.founder.revoke(studio.founder.at("/assets/299")));
+    EXPECT_EQ(working(studio.guest, guests), kLinks - 1);
+    const int64_t before = total(studio.cluster, "grants_ended_total");
+    studio.revoke();
+    EXPECT_LT(total(studio.cluster, "grants_ended_total") - before, 20);
+    EXPECT_EQ(working(studio.guest, guests), 0);
+    // New groups hear of all that has ended, which must not include the rest of a block.
+    must(must(Admin::of(studio.cluster.client())).grow_to(14));
+    EXPECT_EQ(working(other, others), kLinks - 1);
+    must(studio.founder.link(studio.founder.at("/tree/sub/later"), studio.founder.make("/assets/later")));
+    EXPECT_OK(other.names.info(must(other.names.lookup({sub, {"later"}})).capability));
+  });
+}
+
+TEST(Grants, ABackupHasTheLinksToADirectoryThatIsRemovedAfterItsCut) {
+  with_studio([](Studio& studio) {
+    NameSpace& names = studio.founder;
+    const Capability links = names.make("/links");
+    for (const std::string name : {"after", "before"})
+      must(names.link({links, {name}}, names.make("/" + name)));
+    must(names.unlink(names.at("/before")));
+    const Client& client = studio.cluster.client();
+    StillTree still(client);
+    proto::InventoryRequest request;
+    request.set_directory(must(still.borrow(links, client.deadline())).object);
+    must(names.unlink(names.at("/after")));
+    const auto page = must(proto::InventoryStub(client.session.kernel())
+                               .list(*client.login.admin_pass, request, {client.deadline(), links.port}));
+    ASSERT_EQ(page.items_size(), 2);
+    EXPECT_EQ(page.items(0).state(), proto::TieVerdict::SOUND);
+    EXPECT_EQ(page.items(1).state(), proto::TieVerdict::GONE);
+    still.let_go();
+  });
+}
+
 TEST(Grants, GroupsThatAreAddedKnowOfThoseThatHaveEnded) {
   with_studio(
       [](Studio& studio) {
@@ -328,6 +413,30 @@ TEST(Grants, OneThatARecoveryHasLostEndsAndItsNumberIsNotGivenAgain) {
     EXPECT_OK(studio.guest.names.info(studio.file));
     studio.revoke();
     studio.expect_ended();
+  });
+}
+
+TEST(Grants, AShareAfterARecoveryHasNoNumberThatALostRevocationHasEnded) {
+  with_studio([](Studio& studio) {
+    SimCluster& cluster = studio.cluster;
+    const std::array before = {studio.share.grant, studio.sub.grant};
+    cluster.loop().sleep_for(3s);
+    for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).remember_disk();
+    studio.revoke();
+    for (const std::string& name : cluster.names(Role::server)) {
+      cluster.machine(name).lose_power();
+      cluster.machine(name).roll_back_disk();
+    }
+    cluster.recover(cluster.names(Role::server));
+    cluster.wait_until_serving();
+    const Capability old = studio.file;
+    studio.share_again();
+    for (const GrantId grant : {studio.share.grant, studio.sub.grant})
+      EXPECT_EQ(std::ranges::count(before, grant), 0);
+    EXPECT_OK(studio.guest.names.info(studio.file));
+    studio.revoke();
+    studio.expect_ended();
+    EXPECT_CODE(studio.guest.names.info(old), Code::bad_capability);
   });
 }
 

@@ -1,7 +1,9 @@
 """Revoking a shared directory ends what was got through it: on a mount, in a job, and in Python."""
 
+import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import time
 import tomllib
@@ -91,6 +93,64 @@ class Grants(ClusterTest):
         self.share()
         self.assertEqual((home / "shared/sub/later").read_text(), "later")
 
+    def test_a_file_that_is_open_through_a_revoked_share_goes_on_through_another(self) -> None:
+        large = os.urandom(3 << 20)
+        for name in ("large", "mapped"):
+            self.cluster.run("put", "-", f"{self.tree}/sub/{name}", input=large)
+        self.as_guest("ln", self.cluster.text("cap", "restrict", f"{self.tree}/sub", "rw"), "/sub")
+        home = self.mount()
+        with contextlib.ExitStack() as idle:
+            for name in ("f", "large", "mapped"):
+                idle.enter_context(open(home / "shared/sub" / name, "r+b"))
+            with open(home / "sub/large", "r+b", buffering=0) as written, \
+                    open(home / "sub/mapped", "r+b") as mapped, mmap.mmap(mapped.fileno(), 0) as memory:
+                self.revoke()
+                written.write(b"x")
+                memory[2 << 20] = 7
+            self.assertEqual(shell("cat f; echo more >> f", home / "sub"), "secret\n")
+        self.assertEqual(self.as_guest("cat", "/sub/f"), "secret\nmore")
+        for name, at, byte in (("large", 0, b"x"), ("mapped", 2 << 20, b"\7")):
+            saved = self.cluster.run("cat", f"{self.tree}/sub/{name}").stdout
+            self.assertTrue(saved == large[:at] + byte + large[at + 1:], name)
+
+    def test_so_does_one_in_a_job(self) -> None:
+        self.as_guest("ln", self.cluster.text("cap", "restrict", f"{self.tree}/sub", "rw"), "/sub")
+        script = ("exec 3>> shared/sub/f 4>> sub/f; echo > began; until [ -e go ]; do sleep 0.05; done; "
+                  "echo more >&4; exec 4>&-; cat sub/f")
+        job = self.as_guest("submit", "--cwd", "/", "--", "sh", "-ec", script)
+        eventually(lambda: "began" in self.as_guest("ls", "/"))
+        self.revoke()
+        self.as_guest("mkdir", "/go")
+        self.as_guest("wait", job)
+        self.assertEqual([self.as_guest("logs", job), self.as_guest("cat", "/sub/f")], ["secret\nmore"] * 2)
+
+    def test_an_open_file_goes_on_once_its_folder_is_shared_again(self) -> None:
+        home = self.mount()
+        with open(home / "shared/sub/f", "r+") as held:
+            self.revoke()
+            self.share()
+            self.assertEqual((home / "shared/sub/f").read_text(), "secret\n")
+            held.write("S")
+        self.assertEqual(self.as_guest("cat", "/shared/sub/f"), "Secret")
+
+    def test_the_owners_jobs_go_on_saving_in_a_folder_that_is_revoked(self) -> None:
+        """A revocation meets a batch on its way about one time in three."""
+        with wick.connect(self.cluster.dir) as owner:
+            for turn in range(10):
+                folder, stop = f"{self.tree}/{turn}", f"{self.tree}/sub/stop{turn}"
+                owner.mkdir(folder)
+                owner.restrict(folder, "r")
+                script = (f"for i in $(seq 100000); do for name in a b c d; do echo $i > $name-{{frame}}; done; "
+                          f"test ! -e /wick{stop} || break; sleep 0.02; done; echo $i")
+                job = self.cluster.text("submit", "--cwd", folder, "--frames", "1-2", "sh", "-ec", script)
+                eventually(lambda: "d-1" in self.cluster.text("ls", folder))
+                time.sleep(0.3)
+                owner.revoke(folder)
+                owner.mkdir(stop)
+                self.cluster.run("wait", job)
+                self.assertEqual(self.cluster.text("cat", f"{folder}/d-1"),
+                                 self.cluster.text("logs", job, "1").split()[-1])
+
     def test_mv_copies_between_a_share_and_a_home(self) -> None:
         home = self.mount()
         shell("mkdir own; echo mine > own/g", home)
@@ -131,7 +191,6 @@ class Grants(ClusterTest):
         self.revoke()
         self.cluster.error("cat", "/inbox/peek/later", env=self.guest)
 
-    @known_bug("a revoked guest keeps their locks")
     def test_a_guests_lock_ends(self) -> None:
         own = Mount(self.cluster, "w0")
         self.addCleanup(own.close)
@@ -139,6 +198,29 @@ class Grants(ClusterTest):
             fcntl.flock(held, fcntl.LOCK_EX)
             self.revoke()
             shell(f"flock -n {wanted.name} true", own.path)
+
+    def test_a_lock_stays_if_another_share_leads_to_its_file_or_only_the_file_is_revoked(self) -> None:
+        own = Mount(self.cluster, "w0")
+        self.addCleanup(own.close)
+        self.as_guest("ln", self.cluster.text("cap", "restrict", f"{self.tree}/sub", "rw"), "/sub")
+        home = self.mount()
+        with open(home / "shared/sub/f", "r+"), open(home / "sub/f", "r+") as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            for revoked in (self.tree, f"{self.tree}/sub/f"):
+                self.cluster.run("cap", "revoke", revoked)
+                self.assertEqual(shell(f"flock -n .{self.tree}/sub/f true || echo held", own.path), "held\n")
+
+    def test_a_guests_job_keeps_no_name_from_the_owner(self) -> None:
+        own = Mount(self.cluster, "w0")
+        self.addCleanup(own.close)
+        job = self.as_guest("submit", "--cwd", "/shared", "sh", "-c",
+                            "set -C; exec 4> sub/frame; echo > /wick/began; exec sleep 1000")
+        self.addCleanup(self.as_guest, "kill", job)
+        eventually(lambda: "began" in self.as_guest("ls", "/"))
+        self.cluster.run("ls", f"{self.tree}/sub")
+        self.revoke()
+        shell(f"cd .{self.tree}; (set -C; echo mine > sub/frame) && rm -r sub", own.path)
+        self.assertEqual(self.cluster.text("ls", self.tree), "")
 
     @known_bug("a name that was linked from behind one's own link ends when that directory is revoked")
     def test_a_users_own_link_outlasts_their_revocation(self) -> None:
@@ -218,6 +300,30 @@ for call, old, new in ((os.rename, "bag", "shared/bag"), (os.rename, "shared/sub
             self.cluster.error("ls", ended, env=twin)
         self.cluster.run("ls", theirs, env=twin)
         self.assertEqual(self.as_guest("cat", "/shared/sub/f"), "secret")
+
+    def test_imported_links_end_with_the_shares_that_they_came_through(self) -> None:
+        old, new = self.new_cluster().up(), self.new_cluster().up()
+        guest = {"WICK_LOGIN": old.text("user", "add", "guest")}
+        old.run("show", "create", "moth")
+        old.run("show", "grant", "moth", "guest", "--role", "artist")
+        # The archive has one share before the guest's home, and one after it.
+        for tree in ("a", "z"):
+            old.run("mkdir", "-p", f"/{tree}/sub")
+            old.run("put", "-", f"/{tree}/sub/f", input=b"secret")
+            share = old.text("cap", "restrict", f"/{tree}", "rw")
+            old.run("ln", f"{share}/sub", f"/{tree}-folder", env=guest)
+            old.run("ln", f"{share}/sub/f", f"/{tree}-file", env=guest)
+        said = new.run("import", "-", "/", input=old.run("export", "/").stdout).stderr.decode()
+        self.assertRegex(said, r"^[^\n]*users/guest/shows/moth: [^\n]* imported as revoked[^\n]*\n$")
+        guest = {"WICK_LOGIN": new.text("user", "add", "guest")}
+        self.assertIn("revoked", new.error("ls", "/shows/moth", env=guest))
+        for tree in ("a", "z"):
+            paths = (f"/{tree}-folder/f", f"/{tree}-file")
+            self.assertEqual([new.text("cat", path, env=guest) for path in paths], ["secret"] * 2)
+            new.run("cap", "revoke", f"/{tree}")
+            for path in paths:
+                self.assertIn("revoked", new.error("cat", path, env=guest))
+            self.assertEqual(new.text("cat", f"/{tree}/sub/f"), "secret")
 
     def test_a_rekey_keeps_links_and_what_has_ended(self) -> None:
         cluster = self.new_cluster().up()

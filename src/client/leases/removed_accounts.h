@@ -3,12 +3,11 @@
 // joined.
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <set>
 #include <utility>
-#include <vector>
 
 #include "protocol/cluster.h"
 
@@ -28,16 +27,20 @@ constexpr uint64_t grant_mark(GrantId first, int order = 0) {
   return kGrantMarks + ((kGrantCount + std::to_underlying(first)) >> order);
 }
 constexpr bool is_grant_mark(uint64_t mark) { return mark > kGrantMarks && mark < loss_mark(0); }
+constexpr int order_of_mark(uint64_t mark) {
+  return std::countl_zero(mark - kGrantMarks) - std::countl_zero(kGrantCount);
+}
+// Of the blocks in which the register gives numbers out. Commands look for their marks, so they never change.
+inline constexpr std::array kGrantBlockOrders = {4, 7, 10};
 constexpr bool mark_ends(uint64_t mark, GrantId grant) {
-  return grant != GrantId::none && is_grant_mark(mark) &&
-         mark == grant_mark(grant, std::countl_zero(mark - kGrantMarks) - std::countl_zero(kGrantCount));
+  return grant != GrantId::none && is_grant_mark(mark) && mark == grant_mark(grant, order_of_mark(mark));
 }
 
 class RemovedAccounts {
  public:
   void add(uint64_t account) {
     if (!accounts_.insert(account).second) return;
-    if (is_grant_mark(account) && account < grant_mark(GrantId::none)) ranges_of_grants_.push_back(account);
+    if (is_grant_mark(account)) orders_ |= uint32_t{1} << order_of_mark(account);
     uint64_t bits = account * 0x9e3779b97f4a7c15;
     bits = (bits ^ bits >> 31) * 0xbf58476d1ce4e5b9;
     digest_ ^= bits ^ bits >> 29;
@@ -46,8 +49,10 @@ class RemovedAccounts {
   bool contains(uint64_t account) const { return accounts_.contains(account); }
   bool has_ended(GrantId grant) const {
     if (grant == GrantId::none) return false;
-    return grant == GrantId::ended || contains(grant_mark(grant)) ||
-           std::ranges::any_of(ranges_of_grants_, [&](uint64_t mark) { return mark_ends(mark, grant); });
+    for (uint32_t left = orders_; left != 0; left &= left - 1) {
+      if (contains(grant_mark(grant, std::countr_zero(left)))) return true;
+    }
+    return grant == GrantId::ended;
   }
   // Whether a mark says that only the locate group can judge the account's passes.
   bool doubts(uint64_t account) const {
@@ -60,7 +65,7 @@ class RemovedAccounts {
 
  private:
   std::set<uint64_t> accounts_;
-  std::vector<uint64_t> ranges_of_grants_;  // Each recovery leaves a few dozen.
+  uint32_t orders_ = 0;  // A bit for each order that a grant's mark has had.
   uint64_t digest_ = 0;
 };
 

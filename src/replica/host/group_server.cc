@@ -40,7 +40,11 @@ Result<Message> GroupServer::serve_admitted(Call& call, const Server::Proceed& p
   Admitted admitted;
   admitted.call = &call;
   admitted_.push_back(admitted);
-  if (call.id) return serve_durable(call, proceed);
+  if (call.id) {
+    Result<Message> reply = serve_durable(call, proceed);
+    const Result<void> finished = reply && finish_ ? finish_(call, reply->body) : Result<void>();
+    return finished ? std::move(reply) : fail(Code::outcome_unknown, finished.error().message);
+  }
   return call.reuse == Request::Reuse::wanted ? tenure_.warrants().serve(call, tenure_.term(), proceed)
                                               : proceed(call);
 }

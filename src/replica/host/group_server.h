@@ -18,6 +18,7 @@ class GroupServer {
 
   void add(Service& service) { server_.add(service); }
   void set_gate(Server::Wrapper gate) { server_.set_gate(std::move(gate)); }
+  void set_finisher(Group::Finisher finish) { finish_ = std::move(finish); }
   void stop() { server_.stop(); }
 
   // As `Group::commit`.
@@ -46,6 +47,7 @@ class GroupServer {
   Tenure& tenure_;
   Proposals& proposals_;
   Disputes& disputes_;
+  Group::Finisher finish_;
   uint64_t stamp_ = 0;
   detail::Link admitted_;
   // The durable calls in progress, each with what a resent copy has committed.

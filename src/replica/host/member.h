@@ -24,6 +24,7 @@ class Member final : public Group {
   }
   void add_service(Service& service) override { server_.add(service); }
   void set_gate(Server::Wrapper gate) override { server_.set_gate(std::move(gate)); }
+  void set_finisher(Finisher finish) override { server_.set_finisher(std::move(finish)); }
   void while_leading(std::function<void()> duty) override { governor_.add_duty(std::move(duty)); }
   std::shared_ptr<void> keep_leading() override { return governor_.keep_leading(); }
   Result<std::string> commit(MachineId machine, std::string command, const CommitOptions& options) override;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "client/leases/permits.h"
+#include "protocol/gates.h"
 #include "replica/leases/lease_table.h"
 #include "servers/common/growth.h"
 #include "servers/common/pass_check.h"
@@ -160,7 +161,15 @@ bool has_ended(const ServerContext& context, GrantId grant) {
 }
 
 bool has_ended(View& view, GrantId grant) {
-  return grant == GrantId::ended || (grant != GrantId::none && view.get(key_of(grant_mark(grant))));
+  if (grant == GrantId::none) return false;
+  const auto has_mark = [&](int order) { return view.get(key_of(grant_mark(grant, order))).has_value(); };
+  return grant == GrantId::ended || has_mark(0) || std::ranges::any_of(kGrantBlockOrders, has_mark);
+}
+
+bool has_ended(Transaction& transaction, GrantId grant) {
+  if (is_open(Gate::queued_endings, transaction.version()))
+    return has_ended(static_cast<View&>(transaction), grant);
+  return grant == GrantId::ended || (grant != GrantId::none && transaction.get(key_of(grant_mark(grant))));
 }
 
 Result<void> verify_capability(const ServerContext& context, const Capability& capability,

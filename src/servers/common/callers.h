@@ -22,8 +22,9 @@ bool is_refused(const ServerContext& context, const Capability& pass);
 
 // By what any group on this server knows. A group that has been told of an end tells its caches.
 bool has_ended(const ServerContext& context, GrantId grant);
-// For a command, which must go by what its own group has stored. A grant that the register lost is not found.
+// These go by what one group has stored, as a command must. A grant that the register lost may not be found.
 bool has_ended(View& view, GrantId grant);
+bool has_ended(Transaction& transaction, GrantId grant);
 // For a file or directory of that generation.
 Result<void> verify_capability(const ServerContext& context, const Capability& capability,
                                uint64_t generation);

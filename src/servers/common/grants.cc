@@ -15,6 +15,11 @@ constexpr Duration kPatienceWithEnding = 2 * kPatience;
 constexpr size_t kMostKept = 1 << 18;
 constexpr size_t kMostFetchedAtOnce = 256;
 
+// The register gives new numbers after a recovery.
+std::string question_for(const ServerContext& context, const proto::Derivation& wanted) {
+  return big_endian(context.replicas.era()) + wanted.SerializeAsString();
+}
+
 }  // namespace
 
 proto::Anchor anchor_at(uint64_t directory, uint64_t generation) {
@@ -41,7 +46,7 @@ std::optional<GrantId> Grants::known(const std::string& question) const {
 Result<GrantId> Grants::derive(const proto::Derivation& wanted) {
   if (has_ended(context_, GrantId{wanted.outer()}) || has_ended(context_, GrantId{wanted.inner()}))
     return GrantId::ended;
-  const std::string question = wanted.SerializeAsString();
+  const std::string question = question_for(context_, wanted);
   if (const auto answer = known(question)) return *answer;
   const Via via = context_.to_group(kLocateGroup, context_.loop().now() + kPatience);
   const auto reply = proto::GrantsStub(context_.kernel()).derive(context_.keys.server_pass(), wanted, via);
@@ -56,7 +61,7 @@ Result<GrantId> Grants::derive(const proto::Derivation& wanted) {
 std::optional<GrantId> Grants::derive_at_once(const proto::Derivation& wanted) {
   if (has_ended(context_, GrantId{wanted.outer()}) || has_ended(context_, GrantId{wanted.inner()}))
     return GrantId::ended;
-  const std::string question = wanted.SerializeAsString();
+  const std::string question = question_for(context_, wanted);
   const std::optional<GrantId> answer = known(question);
   if (!answer && being_fetched_.size() < kMostFetchedAtOnce && being_fetched_.insert(question).second) {
     fetchers_.spawn([this, wanted, question] {
@@ -89,6 +94,11 @@ Result<void> Grants::end(const proto::Anchor& anchor) {
   const Via via = context_.to_group(kLocateGroup, context_.loop().now() + kPatienceWithEnding);
   WICK_TRY(proto::GrantsStub(context_.kernel()).end(context_.keys.server_pass(), anchor, via));
   return {};
+}
+
+Result<void> Grants::require_all_groups() {
+  WICK_TRY(describe(GrantId::ended));  // It has no record, so the register is asked each time.
+  return busy_if_silent(shut_out(context_, {}));
 }
 
 }  // namespace wick

@@ -23,8 +23,10 @@ class Grants {
   Result<proto::GrantRecord> describe(GrantId grant);
   Result<bool> has_anchor(GrantId grant, proto::Anchor::Kind kind);
 
-  // For a directory that is about to be revoked. After an error, some of its grants may have ended.
+  // After an error, some of its grants may have ended.
   Result<void> end(const proto::Anchor& anchor);
+  // `busy` unless all the groups that `end` would wait for are answering.
+  Result<void> require_all_groups();
 
  private:
   std::optional<GrantId> known(const std::string& question) const;

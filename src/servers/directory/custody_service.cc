@@ -107,6 +107,7 @@ Result<proto::Nothing> CustodyService::revoke_at_home(Call& call, const proto::H
     revoke.mutable_revoke();
     plan.reply.emplace();
     WICK_TRY(carry_out_revocation(names_, coordinator_, std::move(plan), call, {}));
+    WICK_TRY(finish_revoking(names_, directory.object));
     return proto::Nothing();
   });
 }

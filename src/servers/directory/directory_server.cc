@@ -14,6 +14,7 @@
 #include "servers/directory/peer_service.h"
 #include "servers/directory/records.schema.h"
 #include "servers/directory/search_service.h"
+#include "servers/directory/sharing.h"
 #include "servers/directory/shows/show_service.h"
 #include "servers/directory/snapshots/cutter.h"
 #include "servers/directory/snapshots/release.h"
@@ -46,6 +47,8 @@ struct HostedGroup {
     group.add_service(snapshots);
     group.add_service(shows);
     group.add_service(totals);
+    group.set_finisher(std::bind_front(&DirectoryService::finish, &service));
+    group.while_leading([this] { finish_revocations(names); });
     group.while_leading([this] { names.recalls().recall_contested(); });
     group.while_leading([this] { names.recalls().recall_forgotten(); });
     group.while_leading([this] { coordinator.settle_transactions(); });

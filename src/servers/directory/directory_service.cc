@@ -407,6 +407,8 @@ Result<proto::Granted> DirectoryService::restrict(Call& call, const proto::Restr
 }
 
 Result<proto::Granted> DirectoryService::revoke(Call& call) {
+  // Only the reply has the new capability, and that would wait for a group that is down.
+  WICK_TRY(names_.grants().require_all_groups());
   Plan plan = whole_directory_plan(call);
   stored::Step& step = plan.steps.back();
   step.set_skipped(WICK_TRY(skipped_numbers(names_.group())));
@@ -421,6 +423,13 @@ Result<proto::Granted> DirectoryService::revoke(Call& call) {
   plan.reply = granted.SerializeAsString();
   const proto::ChangeOrigin origin = WICK_TRY(origin_in(call));
   return names_.persist([&] { return carry_out_revocation(names_, coordinator_, plan, call, origin); });
+}
+
+Result<void> DirectoryService::finish(const Call& call, std::string_view reply) {
+  if (call.operation != kRevokeOperation && call.operation != kRevokeEntryCall) return {};
+  const Result<Capability> fresh = Capability::from_wire(parse_record<proto::Granted>(reply).capability());
+  if (!fresh || wick::kind_of(fresh->object) != ObjectKind::directory) return {};
+  return finish_revoking(names_, fresh->object);
 }
 
 Result<proto::Nothing> DirectoryService::destroy(Call& call) {

@@ -13,6 +13,8 @@ class DirectoryService : public proto::DirectoryService {
   Placement& placement() { return placement_; }
 
   bool owns(uint64_t object) const override { return wick::kind_of(object) == ObjectKind::directory; }
+  // The group's `Group::Finisher`.
+  Result<void> finish(const Call& call, std::string_view reply);
 
  private:
   Result<void> verify(Call& call) override;

@@ -42,6 +42,7 @@ inline constexpr std::string_view kLimits = "Q";
 inline constexpr std::string_view kReports = "U";
 inline constexpr std::string_view kTallies = "W";
 inline constexpr std::string_view kUnsettled = "X";
+inline constexpr std::string_view kRevokedShares = "Y";
 inline constexpr std::string_view kCountState = "Z";
 
 // A letter and a directory.

@@ -137,6 +137,9 @@ Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryC
       break;
     case DirectoryCommand::kChangeLock:
       return change_lock(names_.claims(), transaction, command.change_lock());
+    case DirectoryCommand::kSharesEnded:
+      transaction.erase(command.shares_ended());
+      break;
     case DirectoryCommand::kCut:
       return apply_cut_command(names_, transaction, command.cut(), command.format());
     case DirectoryCommand::kTotals:

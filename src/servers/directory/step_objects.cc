@@ -1,6 +1,7 @@
 // The steps that make a directory, take a claim or revoke a file.
 #include <algorithm>
 
+#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/authors.h"
 #include "servers/common/first_generation.h"
@@ -20,6 +21,10 @@ Result<void> Steps::take_claim(const Step& step, uint64_t directory) {
   if (claim.spares() > 0 && claim.first_spare() == 0) {
     claim.set_first_spare(take_sequences(claim.spares()));
     claim.set_spare_generation(first_generation(transaction_));
+  }
+  if (is_open(Gate::claims_with_grants, transaction_.version())) {
+    claim.set_grant(step.grant());
+    claim.set_membership(step.membership());
   }
   renew_intent(names_.claims(), claim);
   return names_.claims().put(transaction_, std::move(claim));

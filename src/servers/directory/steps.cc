@@ -15,6 +15,7 @@
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/sharing.h"
 
 namespace wick::directory {
 namespace {
@@ -212,6 +213,7 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       directory.set_modified(step.set_time());
       break;
     case Step::kRevoke:
+      note_shares_to_end(transaction_, step.object(), directory.generation());
       directory.set_generation(next_generation(directory.generation(), step.skipped()));
       directory.set_revoked_by_name(step.by_name());
       if (step.has_by()) record_revocation(transaction_, step.object(), step.by(), false);

@@ -8,6 +8,7 @@
 #include "protocol/job_pass.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/first_generation.h"
+#include "servers/locate/grant_table.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -232,6 +233,8 @@ Result<proto::Account> remove_account(Transaction& transaction, std::string_view
   // Its files outlast it. A fleet's processors have none, and come and go without end.
   if (is_open(Gate::authors, transaction.version()) && record.fleet() == 0)
     transaction.put(former_name_key(number), std::string(name));
+  if (is_open(Gate::queued_endings, transaction.version()) && record.fleet() == 0)
+    end_all_logins(transaction, number);
   for (const ObjectKind kind : kPassKinds)
     transaction.invalidate({object_number(kLocateGroup, kind, number)});
   return account;

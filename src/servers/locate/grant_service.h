@@ -11,11 +11,14 @@ namespace wick::locate {
 
 class GrantService final : public proto::GrantsService {
  public:
-  // `tell_later` must see to it that `tell_of_all_ended` succeeds one day.
+  // `tell_later` must see to it that `finish_endings` succeeds one day.
   GrantService(const ServerContext& context, std::function<void()> tell_later);
 
   // Ends all that has been got through the account's logins so far. No other group knows that yet.
   Result<void> end_logins_of(uint64_t account);
+  // Blocks until every group and cache knows of all that has ended so far.
+  Result<void> finish_endings();
+  // The same for groups that may know of nothing. It reads every grant's record.
   Result<void> tell_of_all_ended();
 
  private:
@@ -28,14 +31,17 @@ class GrantService final : public proto::GrantsService {
   Result<proto::ShowMembers> list_members(Call& call, const proto::MemberQuery& query) override;
   Result<proto::Nothing> change_member(Call& call, const proto::MemberChange& change) override;
 
+  class Teller;
+
   Result<void> commit_end(const proto::Anchor& anchor);
-  Result<void> tell(const std::function<Marks(View&, uint32_t& last)>& next_page);
+  Result<void> commit_told(proto::ToldLists told);
+  Result<void> end_and_tell(const proto::Anchor& anchor);
 
   const ServerContext& context_;
   Group& group_;
   GrantTable table_;
   std::function<void()> tell_later_;
-  uint64_t told_of_skipped_ = 0;  // Every group knows of the numbers that were skipped up to this total.
+  Semaphore telling_{context_.loop(), 1};
   int64_t& asked_;
   int64_t& made_;
   int64_t& endings_;

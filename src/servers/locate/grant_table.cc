@@ -5,7 +5,8 @@
 #include <set>
 
 #include "client/leases/removed_accounts.h"
-#include "replica/skipped_numbers.h"
+#include "protocol/gates.h"
+#include "servers/locate/grant_lists.h"
 #include "servers/locate/member_table.h"
 #include "servers/locate/table.h"
 
@@ -15,7 +16,6 @@ namespace {
 constexpr size_t kMostAnchors = 64;
 constexpr size_t kGrantsInAPage = 256;
 constexpr std::string_view kRecordKeys = "G";
-constexpr std::string_view kCountKey = "N";
 
 struct Anchor {
   uint64_t directory = 0;
@@ -36,7 +36,6 @@ std::string number_key(const proto::GrantRecord& record) { return "H" + record.S
 std::string place_of(const Anchor& anchor) {
   return big_endian(anchor.directory) + big_endian(anchor.generation);
 }
-std::string anchored_keys(const Anchor& anchor) { return "I" + place_of(anchor); }
 std::string ended_key(const Anchor& anchor) { return "J" + place_of(anchor); }
 std::string renewals_key(uint64_t account) { return "K" + big_endian(account); }
 
@@ -44,12 +43,6 @@ bool has_ended(View& view, const Anchor& anchor) {
   return view.get(ended_key(anchor)) ||
          (anchor.kind == proto::Anchor::MEMBER && !load_account(view, anchor.directory)) ||
          (anchor.account != 0 && anchor.renewals < number_at(view, renewals_key(anchor.account)));
-}
-
-// Each recovery passes over 131,072 numbers or more.
-uint64_t next_number(View& view) {
-  return std::min<uint64_t>(number_at(view, kCountKey) + 1 + (skipped_numbers(view) >> 13),
-                            std::to_underlying(GrantId::ended));
 }
 
 struct Anchors {
@@ -127,24 +120,44 @@ std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) 
   return anchors;
 }
 
-std::optional<GrantId> number_for(View& view, const std::optional<Anchors>& anchors) {
+// A number below `least` is passed over. A revocation that has been lost may have ended it in some caches.
+std::optional<GrantId> number_for(View& view, const std::optional<Anchors>& anchors, uint32_t least) {
   if (!anchors) return GrantId::ended;
   if (anchors->all.empty()) return GrantId::none;
   const uint64_t number = number_at(view, number_key(anchors->record()));
-  return number == 0 ? std::nullopt : std::optional(GrantId{static_cast<uint32_t>(number)});
+  return number == 0 || number < least ? std::nullopt : std::optional(GrantId{static_cast<uint32_t>(number)});
 }
 
 Result<GrantId> derive(Transaction& transaction, const proto::Derivation& wanted) {
   const std::optional<Anchors> anchors = anchors_for(transaction, wanted);
-  if (const std::optional<GrantId> known = number_for(transaction, anchors)) return *known;
-  const auto number = static_cast<uint32_t>(next_number(transaction));
-  if (GrantId{number} == GrantId::ended) return fail(Code::too_large, "the cluster has run out of grants");
+  const uint32_t least =
+      is_open(Gate::queued_endings, transaction.version()) ? first_sure_number(transaction) : 0;
+  if (const std::optional<GrantId> known = number_for(transaction, anchors, least)) return *known;
   const proto::GrantRecord record = anchors->record();
-  transaction.put(kCountKey, big_endian(number_at(transaction, kCountKey) + 1));
-  transaction.put(record_key(number), record.SerializeAsString());
-  transaction.put(number_key(record), big_endian<uint64_t>(number));
-  for (const Anchor& anchor : anchors->all) transaction.put(anchored_keys(anchor) + big_endian(number), {});
-  return GrantId{number};
+  const GrantId parent{wanted.outer()};
+  const GrantId grant = WICK_TRY(number_grant(transaction, record, parent, record_of(transaction, parent)));
+  transaction.put(record_key(std::to_underlying(grant)), record.SerializeAsString());
+  transaction.put(number_key(record), big_endian<uint64_t>(std::to_underlying(grant)));
+  return grant;
+}
+
+// Gives the count of renewals that the login's anchors have.
+uint64_t end_login(Transaction& transaction, uint64_t account) {
+  const uint64_t renewals = number_at(transaction, renewals_key(account));
+  transaction.put(renewals_key(account), big_endian(renewals + 1));
+  return renewals;
+}
+
+void end(Transaction& transaction, const proto::Anchor& anchor) {
+  const bool queues = is_open(Gate::queued_endings, transaction.version());
+  if (anchor.account() != 0) {
+    const uint64_t renewals = end_login(transaction, anchor.account());
+    if (queues) queue_login(transaction, anchor.account(), renewals);
+    return;
+  }
+  const std::string key = ended_key(anchor_from(anchor));
+  if (queues && !transaction.get(key)) queue_anchor(transaction, anchor);
+  transaction.put(key, {});
 }
 
 void add_marks_between(uint32_t last, uint32_t next, std::vector<uint64_t>& marks) {
@@ -166,38 +179,35 @@ proto::GrantRecord record_of(View& view, GrantId grant) {
 bool has_ended(View& view, const proto::Anchor& anchor) { return has_ended(view, anchor_from(anchor)); }
 
 std::optional<GrantId> find_grant(View& view, const proto::Derivation& wanted) {
-  return number_for(view, anchors_for(view, wanted));
-}
-
-Marks marks_of_anchored(View& view, const proto::Anchor& anchor, uint32_t& last) {
-  const std::string prefix = anchored_keys(anchor_from(anchor));
-  std::vector<uint64_t> marks;
-  view.scan(prefix + big_endian(last + 1), prefix_end(prefix), [&](std::string_view key, std::string_view) {
-    last = get_big_endian<uint32_t>(&key[prefix.size()]);
-    marks.push_back(grant_mark(GrantId{last}));
-    return marks.size() < kGrantsInAPage;
-  });
-  return marks.empty() ? Marks() : marks;
+  return number_for(view, anchors_for(view, wanted), first_sure_number(view));
 }
 
 // A number with no record may have been given out in a history that was lost, and nothing could end it later.
-Marks marks_of_ended(View& view, uint32_t& last) {
-  const auto next = static_cast<uint32_t>(next_number(view));
-  if (last + 1 >= next) return std::nullopt;
+std::optional<std::vector<uint64_t>> marks_of_ended(View& view, uint32_t& last, uint32_t end) {
+  if (last + 1 >= end) return std::nullopt;
   std::vector<std::pair<uint32_t, proto::GrantRecord>> page;
-  view.scan(record_key(last + 1), prefix_end(kRecordKeys), [&](std::string_view key, std::string_view value) {
+  view.scan(record_key(last + 1), record_key(end), [&](std::string_view key, std::string_view value) {
     page.emplace_back(get_big_endian<uint32_t>(&key[kRecordKeys.size()]),
                       parse_record<proto::GrantRecord>(value));
     return page.size() < kGrantsInAPage;
   });
+  const uint32_t sure = first_sure_number(view);
+  // Earlier releases left the logins of the users that they removed in force.
+  const auto is_over = [&](const proto::Anchor& each) {
+    return has_ended(view, each) || (each.account() != 0 && !load_account(view, each.account()));
+  };
   std::vector<uint64_t> marks;
   for (const auto& [number, record] : page) {
-    add_marks_between(std::exchange(last, number), number, marks);
-    const auto is_over = [&](const proto::Anchor& each) { return has_ended(view, anchor_from(each)); };
+    add_marks_between(std::exchange(last, number), std::min(number, sure), marks);
     if (std::ranges::any_of(record.anchors(), is_over)) marks.push_back(grant_mark(GrantId{number}));
   }
-  if (page.empty()) add_marks_between(std::exchange(last, next - 1), next, marks);
+  if (page.empty()) add_marks_between(std::exchange(last, end - 1), std::min(end, sure), marks);
   return marks;
+}
+
+void end_all_logins(Transaction& transaction, uint64_t account) {
+  end_login(transaction, account);
+  queue_login(transaction, account, std::nullopt);
 }
 
 Result<std::string> GrantTable::apply(Transaction& transaction, std::string_view bytes) {
@@ -207,10 +217,10 @@ Result<std::string> GrantTable::apply(Transaction& transaction, std::string_view
     reply.set_number(std::to_underlying(WICK_TRY(derive(transaction, command.derive()))));
   } else if (command.has_change_member()) {
     WICK_TRY(change_member(transaction, command.change_member()));
-  } else if (const uint64_t account = command.end().account(); account != 0) {
-    transaction.put(renewals_key(account), big_endian(number_at(transaction, renewals_key(account)) + 1));
+  } else if (command.has_told()) {
+    note_told(transaction, command.told());
   } else {
-    transaction.put(ended_key(anchor_from(command.end())), {});
+    end(transaction, command.end());
   }
   return reply.SerializeAsString();
 }

@@ -1,14 +1,12 @@
-// The register of grants, in the locate group. It gives each set of anchors one number, for good.
+// The register of grants, in the locate group. It gives each set of anchors one number, until a recovery.
 //
 // Ending an anchor writes one key. A grant has ended if any of its anchors has, or if its number was skipped.
-// Keys, with numbers big-endian:
+// grant_lists.h has the rest of its keys. Numbers are big-endian:
 //
 //   G GRANT (4)                       its `GrantRecord`
 //   H RECORD                          the number of the grant with that record
-//   I DIRECTORY GENERATION GRANT (4)  empty: the grant has that anchor
 //   J DIRECTORY GENERATION            empty: that anchor has ended
 //   K ACCOUNT                         how often the anchors of its login have been ended
-//   N                                 how many grants have been made
 #pragma once
 
 #include <optional>
@@ -24,11 +22,12 @@ std::optional<GrantId> find_grant(View& view, const proto::Derivation& wanted);
 proto::GrantRecord record_of(View& view, GrantId grant);
 bool has_ended(View& view, const proto::Anchor& anchor);
 
-// Both give the marks of the next few grants after `last`, and move that on. They give nothing at the end.
-// See `RemovedAccounts`.
-using Marks = std::optional<std::vector<uint64_t>>;
-Marks marks_of_anchored(View& view, const proto::Anchor& anchor, uint32_t& last);
-Marks marks_of_ended(View& view, uint32_t& last);
+// The marks of the next few grants after `last` that have ended, up to about `end`. It moves `last` on, and
+// gives nothing at the end. See `RemovedAccounts`.
+std::optional<std::vector<uint64_t>> marks_of_ended(View& view, uint32_t& last, uint32_t end);
+
+// For a user who is being removed.
+void end_all_logins(Transaction& transaction, uint64_t account);
 
 class GrantTable final : public StateMachine {
  public:

@@ -28,7 +28,7 @@ class LocateServer final : public Hosted {
         map_changed_(context.loop()),
         table_(context.keys, [this](const proto::ClusterMap& roster) { learn_stored(roster); }),
         table_service_(context_),
-        founder_(context_, map_changed_, [this] { return table_service_.tell_groups_of_removals(); }),
+        founder_(context_, map_changed_, [this] { return table_service_.inform_new_groups(); }),
         acquaintances_(context_),
         finder_(context_, acquaintances_, map_changed_),
         cluster_port_(context.kernel(), context.keys.cluster_key()),

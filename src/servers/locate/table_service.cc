@@ -279,6 +279,11 @@ Result<void> TableService::tell_groups_of_removals() {
   return files::announce_departures(context_, WICK_TRY(read_roster()));
 }
 
+Result<void> TableService::inform_new_groups() {
+  WICK_TRY(tell_groups_of_removals());
+  return grants_.tell_of_all_ended();
+}
+
 Result<void> TableService::disband_removed_fleets() {
   Command command;
   command.set_format(kFormat);
@@ -294,7 +299,7 @@ Result<void> TableService::shut_out_removed() {
   for (uint64_t last = kFounderAccount - 1;; context_.loop().yield()) {
     const Page page =
         WICK_TRY(group_.query([&](View& view) -> Result<Page> { return removed_after(view, last); }));
-    if (!page) return grants_.tell_of_all_ended();
+    if (!page) return grants_.finish_endings();
     if (!page->empty()) WICK_TRY(shut_out(context_, *page));
   }
 }

@@ -21,7 +21,7 @@ class TableService final : public proto::LocateService {
   void spread_removals();
   // Blocks until every group knows the removed accounts, the grants that have ended, and the servers that
   // have left.
-  Result<void> tell_groups_of_removals();
+  Result<void> inform_new_groups();
 
  private:
   Result<void> verify(Call& call) override;
@@ -63,6 +63,7 @@ class TableService final : public proto::LocateService {
   Result<proto::Granted> admit_to_fleet(Call& call, const std::string& name);
   Result<void> disband_removed_fleets();
   Result<void> shut_out_removed();
+  Result<void> tell_groups_of_removals();
   Result<void> revoke_roots();
   void spread_soon();
   void mark_as_revoked(uint64_t account);

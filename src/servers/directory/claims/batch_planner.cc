@@ -149,6 +149,7 @@ class BatchPlanner {
     ++homes_;
     made->second.parent = call.object();
     plan_.steps[made->second.step].mutable_create()->set_parent(call.object());
+    plan_.steps[made->second.step].set_grant(std::to_underlying(call.capability.grant));
     made->second.home_step = plan_.steps.size();
     stored::Step& step = plan_.add(call.object());
     step.set_generation(call.generation);

@@ -28,6 +28,12 @@ constexpr size_t kContendedSlots = 1021;
 constexpr Duration kSilenceStep = kClaimSilence / 4;
 constexpr Duration kForgottenAfter = 7 * 24h;
 
+RecallReply released() {
+  RecallReply reply;
+  reply.set_answer(RecallReply::RELEASED);
+  return reply;
+}
+
 bool is_for_new_files(const stored::Claim& claim) {
   return is_occupancy(claim) ||
          (claim.kind() == stored::Claim::RESERVATION && !hides_names(claim) && !claim.lapsed());
@@ -39,6 +45,10 @@ bool names_its_login(const stored::Claim& claim) { return !claim.pass().empty();
 bool has_lost_its_login(const ServerContext& context, const stored::Claim& claim) {
   const Result<Capability> pass = Capability::from_wire(claim.pass());
   return !require_not_removed(context, claim.account()) || (pass && is_refused(context, *pass));
+}
+
+bool has_lost_its_grant(const ServerContext& context, const stored::Claim& claim) {
+  return has_ended(context, GrantId{claim.grant()}) || has_ended(context, GrantId{claim.membership()});
 }
 
 bool is_of_fenced_attempt(NameGroup& names, const stored::Claim& claim) {
@@ -138,6 +148,11 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
   request.set_id(claim.id());
   request.set_round(names_.loop().random_below(UINT64_MAX));
   for (const Instant give_up = names_.loop().now() + kLongestRecall; names_.loop().now() < give_up;) {
+    // Its holder's other claims stay, since they may rest on other grants.
+    if (has_lost_its_grant(names_.context(), claim)) {
+      if (names_.claims().find(claim.id()) != nullptr) WICK_TRY(revoke(std::array{claim.id()}));
+      return released();
+    }
     // A claim that is granted from now on is safe for the whole time of silence, counted from its request.
     stored::Silence before;
     before.set_id(claim.id());
@@ -170,9 +185,7 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
       untold_.push_back(silent);
       one_contested_.notify_all();
     }
-    RecallReply revoked;
-    revoked.set_answer(RecallReply::RELEASED);
-    return revoked;
+    return released();
   }
   return held_up();
 }
