@@ -255,7 +255,6 @@ class Shows(ClusterTest):
         self.by(self.lead, "kill", job)
         self.assertIn("ask its owner", self.refusal(self.lead, "retry", job))
 
-    @known_bug("a cancelled dependant that a lead's retry brings back has its owner's whole root")
     def test_a_retry_gives_a_lead_nothing_through_a_cancelled_dependant(self) -> None:
         self.by(self.ann, "put", "-", "/diary", input=b"private")
         render = self.failed_render()
@@ -266,6 +265,83 @@ class Shows(ClusterTest):
         self.cluster.run("wait", composite, status=None)
         self.assertEqual(self.cluster.text("logs", composite), "")
 
+    def cancelled_reader(self) -> tuple[str, str]:
+        """A failed job of Ann's, and one after it that reads her diary."""
+        self.by(self.ann, "put", "-", "/diary", input=b"private")
+        render = self.failed_render()
+        reader = self.by(self.ann, "submit", "--after", render, "cat", "/wick/diary")
+        self.by(self.ann, "wait", reader, status=125)
+        return render, reader
+
+    def test_nor_does_a_skip(self) -> None:
+        render, reader = self.cancelled_reader()
+        self.by(self.lead, "skip", render, "all")
+        self.assertIn("its owner can retry it", self.cluster.run("wait", reader, status=None).stderr.decode())
+        self.assertEqual(self.cluster.text("logs", reader), "")
+
+    def test_the_owners_retry_lifts_that_bound(self) -> None:
+        render, reader = self.cancelled_reader()
+        self.retried(self.lead, render, "false", succeeds=False)
+        self.retried(self.ann, render, "true", succeeds=True)
+        self.cluster.run("wait", reader)
+        self.assertEqual(self.cluster.text("logs", reader), "private")
+
+    def test_a_lead_cannot_bring_back_a_service_that_depends_on_a_job(self) -> None:
+        render = self.failed_render()
+        service = self.by(self.ann, "submit", "--after", render, "--service", "sleep", "1000")
+        self.by(self.ann, "wait", service, status=125)
+        self.assertIn("ask its owner", self.refusal(self.lead, "retry", render))
+
+    def test_another_folder_with_the_same_path_ends_the_old_one(self) -> None:
+        grant = (self.lead, "show", "grant", self.show, self.bob, "--role", "artist", "--path", "shot")
+        self.by(*grant)
+        self.by(self.bob, "ln", f"{self.top}/shot", "/short")
+        self.by(*grant)
+        self.assertEqual(self.by(self.bob, "cat", "/short/f"), "secret")
+        self.by(self.lead, "mv", f"{self.top}/shot", f"{self.top}/old")
+        self.by(self.lead, "mkdir", f"{self.top}/shot")
+        self.by(*grant)
+        self.assertIn("revoked", self.refusal(self.bob, "cat", "/short/f"))
+
+    def test_a_plain_share_must_end_before_its_holder_gets_a_role(self) -> None:
+        show = f"{self.show}-older"
+        top = f"/shows/{show}"
+        self.cluster.run("mkdir", "-p", f"{top}/work")
+        self.by(self.ann, "ln", self.cluster.text("cap", "restrict", top, "rw"), top)
+        self.by(self.ann, "ln", f"{top}/work", "/short")
+        self.cluster.run("show", "create", show)
+        grant = ("show", "grant", show, self.ann, "--role", "artist")
+        self.assertIn("wick cap revoke", self.cluster.error(*grant))
+        self.by(self.ann, "ls", top)
+        self.cluster.run("cap", "revoke", top)
+        self.cluster.run(*grant)
+        self.by(self.ann, "ls", f"{top}/work")
+        self.refusal(self.ann, "ls", "/short")
+
+    def test_a_grant_that_is_refused_leaves_the_old_role(self) -> None:
+        grant = (self.lead, "show", "grant", self.show, self.bob, "--role", "artist")
+        self.by(*grant, "--path", "shot/assets")
+        for own in (f"{self.top}/own", f"{self.top}/shot/own"):
+            self.by(self.bob, "put", "-", own)
+            self.assertIn("must be moved away", self.refusal(*grant))
+            self.by(self.bob, "ls", f"{self.top}/shot/assets")
+            self.by(self.bob, "rm", own)
+        self.by(*grant)
+        self.assertEqual(self.by(self.bob, "cat", f"{self.top}/shot/f"), "secret")
+
+    def test_the_history_does_not_lead_to_a_folder_that_was_restored_and_moved_away(self) -> None:
+        old, new = f"{self.top}/shot/plot", f"{self.top}/plot"
+        for words in (["mkdir", old], ["rm", "-r", old], ["restore", old], ["mv", old, new],
+                      ["put", "-", f"{new}/ending"],
+                      ["show", "grant", self.show, self.bob, "--role", "artist", "--path", "shot"]):
+            self.by(self.lead, *words)
+        self.assertNotIn("ending", self.by(self.bob, "changes", f"{self.top}/shot"))
+        versions = self.cluster.json("history", old, env=self.logins[self.bob])
+        noted = [each["capability"] for each in versions if each.get("capability")]
+        self.assertTrue(noted)
+        for each in noted:
+            self.refusal(self.bob, "ls", each)
+
     @known_bug("a link within a show outlasts the artist who made it, whoever has its folder")
     def test_a_member_who_is_left_with_one_folder_keeps_no_other(self) -> None:
         self.by(self.bob, "ln", self.top, f"{self.top}/shot/assets/all")
@@ -273,12 +349,17 @@ class Shows(ClusterTest):
         self.refusal(self.bob, "cat", f"{self.top}/shot/f")
         self.refusal(self.bob, "cat", f"{self.top}/shot/assets/all/shot/f")
 
-    @known_bug("jobs know their show only by its name")
     def test_a_lead_gets_no_jobs_of_a_later_show_with_the_same_name(self) -> None:
         self.cluster.run("mv", self.top, f"{self.top}-old")
         self.cluster.run("show", "create", self.show)
         self.cluster.run("run", "--cwd", self.top, "true")
         self.assertEqual(self.jobs_for(self.lead), [])
+        self.by(self.lead, "show", "grant", self.show, self.bob, "--role", "artist", "--path", "shot")
+        for user in (self.ann, self.bob):
+            self.by(user, "run", "--cwd", f"{self.top}/shot", "true")
+        self.assertEqual(len(self.jobs_for(self.lead)), 2)
+        self.cluster.run("show", "grant", self.show, self.ann, "--role", "lead")
+        self.assertEqual(len(self.jobs_for(self.ann)), 1)
 
     def test_a_link_that_was_rolled_back_outlasts_the_lead(self) -> None:
         self.by(self.ann, "ln", f"{self.top}/shot", f"{self.top}/latest")

@@ -233,6 +233,7 @@ Result<uint32_t> Jobs::retry(const Capability& job, std::string_view frames, con
 Result<uint32_t> Jobs::skip(const Capability& job, std::string_view frames) {
   proto::JobChange details;
   if (!frames.empty()) details.set_frames(WICK_TRY(tidy_frames(frames)));
+  if (job.grant != GrantId::none) details.set_leads_root(client_.login.root.wire());
   return change(job, proto::JobChange::SKIP, details);
 }
 

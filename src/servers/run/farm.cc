@@ -92,6 +92,7 @@ Result<void> Farm::lose_restored_attempts() {
 void Farm::close() {
   journal.close();
   threads_.cancel();
+  show_finders.cancel();
   steering.close();
   membership.close();
   spawned.close();

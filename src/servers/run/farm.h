@@ -38,6 +38,7 @@ class Farm {
   Membership membership;
   Steering steering;
   Grants grants{context};
+  Threads show_finders{context.loop()};
 
  private:
   // Returns their passes.

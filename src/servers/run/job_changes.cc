@@ -11,6 +11,10 @@
 namespace wick::run {
 namespace {
 
+Steerer steerer_of(const Job& job, const proto::JobChange& change, uint64_t caller, GrantId lead) {
+  return {caller, caller == job.record.account() ? GrantId::none : lead, change.leads_root()};
+}
+
 Result<stored::Order> order_to_run_again(Farm& farm, Job& job, const proto::JobChange& change,
                                          uint64_t caller, GrantId lead) {
   if (job.finished()) WICK_TRY(farm.jobs.require_room(job.record.account(), job.tasks.size()));
@@ -38,6 +42,7 @@ Result<stored::Order> order_to_run_again(Farm& farm, Job& job, const proto::JobC
     order.set_memory(change.has_memory() ? change.memory() : job.record.memory());
     WICK_TRY(check_fit(farm.pool, {order.cores(), order.memory(), job.record.gpus()}));
   }
+  WICK_TRY(bound_cancelled_tasks(farm, job, steerer_of(job, change, caller, lead)));
   return order;
 }
 
@@ -62,6 +67,7 @@ Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const p
       return farm.steering.kill(job, "killed", by_attempt);
     case proto::JobChange::SKIP:
       order.set_action(stored::Order::SKIP);
+      WICK_TRY(bound_cancelled_tasks(farm, *job, steerer_of(*job, change, caller, lead)));
       return farm.steering.begin(job, order, by_attempt);
     case proto::JobChange::RETRY:
     case proto::JobChange::REDO:

@@ -112,6 +112,7 @@ Result<proto::Nothing> JobService::destroy(Call& call) {
 Result<proto::Granted> JobService::submit(Call& call, const proto::Submission& submission) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::run_pass));
   const std::shared_ptr<Job> job = WICK_TRY(run::submit(*farm, call, submission));
+  find_show_soon(*farm, job);
   proto::Granted granted;
   granted.set_capability(job_capability(*farm, *job).wire());
   return farm->journal.answer(call, granted);

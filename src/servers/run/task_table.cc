@@ -66,8 +66,10 @@ void TaskTable::set(uint32_t task, Task value) {
 bool TaskTable::is_led(uint32_t task) const { return (pages_.at(task / kPageSize).led & bit_of(task)) != 0; }
 
 void TaskTable::set_led(uint32_t task, bool is_led) {
-  uint64_t& led = pages_.at(task / kPageSize).led;
-  led = (led & ~bit_of(task)) | (is_led ? bit_of(task) : 0);
+  if (is_led == this->is_led(task)) return;
+  const uint32_t page = task / kPageSize;
+  pages_.at(page).led ^= bit_of(task);
+  if (changed_pages_.empty() || changed_pages_.back() != page) changed_pages_.push_back(page);
 }
 
 void TaskTable::set_readiness(uint32_t task, Readiness readiness) {

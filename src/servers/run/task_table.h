@@ -65,7 +65,7 @@ class TaskTable {
   // The span of the tasks that have ended, or whose ending has changed, since this was last called.
   Span take_news() { return std::exchange(news_, {}); }
 
-  // Whether a show's lead was the last to queue it. It is stored with the task's next `set`.
+  // Whether a show's lead was the last to queue it, or would be if its cancellation were undone.
   bool is_led(uint32_t task) const;
   void set_led(uint32_t task, bool is_led);
 

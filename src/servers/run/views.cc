@@ -293,7 +293,7 @@ Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskR
 }
 
 Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights,
-                                GrantId grant) {
+                                GrantId grant, const JobFilter& admits) {
   if (query.states_size() > proto::Progress_ARRAYSIZE) return fail(Code::invalid, "name each state once");
   proto::JobPage page;
   std::vector<uint64_t> ids;
@@ -305,7 +305,7 @@ Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQu
     const Result<std::shared_ptr<Job>> job = farm.jobs.find(id);
     if (!job && job.error().code == Code::not_found) continue;
     farm.steering.wait_until_settled(*WICK_TRY(job));
-    if (!matches(**job, query)) continue;
+    if (!matches(**job, query) || (admits && !WICK_TRY(admits(**job)))) continue;
     proto::JobStatus& status = *page.add_jobs() = job_status(farm, **job);
     // The founder's jobs have the whole name space, so no lead chooses when they run.
     const bool is_withheld = grant != GrantId::none && (*job)->record.account() == kFounderAccount;

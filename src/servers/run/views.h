@@ -14,8 +14,9 @@ Result<proto::JobNews> job_news(Farm& farm, const Job& job, GrantId grant);
 Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskRange& range,
                                   const Capability& held);
 proto::TaskPage running_tasks(Farm& farm, const Job& job, const Capability& held);
+using JobFilter = std::function<Result<bool>(Job&)>;  // It may block.
 Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights,
-                                GrantId grant = GrantId::none);
+                                GrantId grant = GrantId::none, const JobFilter& admits = nullptr);
 proto::PoolStatus pool_status(Farm& farm);
 
 }  // namespace wick::run

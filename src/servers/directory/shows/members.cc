@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "client/names/custody.h"
+#include "protocol/outage.h"
 #include "protocol/show_names.h"
+#include "servers/common/callers.h"
 #include "servers/common/grants.wick.h"
 #include "servers/directory/reading.h"
 
@@ -27,8 +29,11 @@ Result<void> check(const proto::ShowMember& member) {
   return {};
 }
 
-bool gives_all_of(const proto::ShowMember& next, const proto::ShowMember& present) {
-  return (present.rights() & ~next.rights()) == 0 && std::ranges::equal(next.path(), present.path());
+// A path may have come to lead to another folder.
+bool gives_all_of(const proto::ShowMember& next, uint64_t directory, const proto::Membership& present) {
+  return (present.member().rights() & ~next.rights()) == 0 &&
+         std::ranges::equal(next.path(), present.member().path()) &&
+         (next.path().empty() || present.given() == directory);
 }
 
 std::unexpected<Error> in_the_way(std::span<const std::string> path) {
@@ -74,11 +79,44 @@ Result<void> Members::admit(const proto::ShowMember& wanted) {
   stored::Entry link = WICK_TRY(link_for(wanted));
   proto::FoundMember found = WICK_TRY(find(wanted.user()));
   if (found.root() == 0) return fail(Code::not_found, "that user's root is not on record; renew their login");
-  if (found.has_membership() && (found.has_ended() || !gives_all_of(wanted, found.membership().member()))) {
-    WICK_TRY(end(found));
-    found.clear_membership();
-  }
+  if (!found.has_membership() ||
+      (!found.has_ended() && gives_all_of(wanted, link.object(), found.membership())))
+    return enrol(found, wanted, std::move(link));
+  WICK_TRY(require_way(found, path_of(wanted)));
+  WICK_TRY(end(found));
+  found.clear_membership();
+  const Result<void> enrolled = enrol(found, wanted, std::move(link));
+  if (enrolled) return {};
+  const Error& error = enrolled.error();
+  return fail(error.code >= Code::busy || is_outage(error) ? Code::outcome_unknown : Code::incomplete,
+              "the member has lost their old role, and lacks the new one: " + error.message);
+}
 
+// Whether `make_folders` will find nothing in the way, once the present membership has ended.
+Result<void> Members::require_way(const proto::FoundMember& found, const std::vector<std::string>& path) {
+  const proto::Membership& present = found.membership();
+  const std::vector<std::string> old_path = path_of(present.member());
+  uint64_t folder = found.root();
+  for (size_t depth = 0; depth < std::max(path.size(), old_path.size()); ++depth) {
+    const bool is_beyond = depth >= path.size();
+    const proto::Inspection seen =
+        WICK_TRY(names_.inspect(folder, is_beyond ? old_path[depth] : path[depth]));
+    const stored::Entry& there = seen.entry();
+    // A folder at the link's place goes only if it has nothing but the way to the old link.
+    if (is_beyond && seen.directory().entries() > (seen.has_entry() ? 1 : 0)) return in_the_way(path);
+    if (!seen.has_entry() || (!there.home() && there.serial() == present.serial())) return {};
+    if (depth + 1 == path.size() && is_link_to_directory(there)) return {};
+    const bool is_on_old_way =
+        path.size() < old_path.size() && std::equal(path.begin(), path.end(), old_path.begin());
+    if (!there.home() || (depth + 1 >= path.size() && !is_on_old_way))
+      return in_the_way(std::span(path).first(std::min(depth + 1, path.size())));
+    folder = there.object();
+  }
+  return {};
+}
+
+Result<void> Members::enrol(const proto::FoundMember& found, const proto::ShowMember& wanted,
+                            stored::Entry link) {
   const std::vector<std::string> path = path_of(wanted);
   proto::Membership next;
   *next.mutable_member() = wanted;
@@ -88,6 +126,8 @@ Result<void> Members::admit(const proto::ShowMember& wanted) {
                                          : names_.loop().random_below(UINT64_MAX) + 1);
   next.set_folder(WICK_TRY(busy_if_silent(make_folders(found.root(), path))));
   next.set_link(path.back());
+  WICK_TRY(require_no_plain_share(next, link));
+  next.set_given(link.object());
   if (found.has_membership() &&
       (found.membership().folder() != next.folder() || found.membership().link() != next.link()))
     WICK_TRY(busy_if_silent(remove_link(found.membership())));
@@ -177,6 +217,20 @@ Result<uint64_t> Members::make_folders(uint64_t root, const std::vector<std::str
   const stored::Entry there = WICK_TRY(names_.inspect(folder.object, path.back())).entry();
   if (there.version() != 0 && !is_link_to_directory(there)) return in_the_way(path);
   return folder.object;
+}
+
+// All who have such a share have the same grant, so taking one of them off the show could not end theirs.
+Result<void> Members::require_no_plain_share(const proto::Membership& membership, const stored::Entry& link) {
+  const stored::Entry there = WICK_TRY(names_.inspect(membership.folder(), membership.link())).entry();
+  const GrantId grant{there.grant()};
+  if (there.object() != link.object() || there.generation() != link.generation() ||
+      has_ended(names_.context(), grant) ||
+      WICK_TRY(names_.grants().has_anchor(grant, proto::Anchor::MEMBER)))
+    return {};
+  return fail(
+      Code::exists,
+      "the user has that folder by a plain link, which `wick show revoke` could not end; the administrator "
+      "must first end all such links with `wick cap revoke` of the folder");
 }
 
 Result<void> Members::put_link(const proto::Membership& membership, stored::Entry link) {

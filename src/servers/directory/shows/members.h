@@ -25,6 +25,8 @@ class Members {
   auto ask_register(Operation operation, const Request& request);
   Result<proto::FoundMember> find(const std::string& user);
   Result<void> record(const proto::FoundMember& found, const proto::Membership* next);
+  Result<void> require_way(const proto::FoundMember& found, const std::vector<std::string>& path);
+  Result<void> enrol(const proto::FoundMember& found, const proto::ShowMember& wanted, stored::Entry link);
   Result<void> end(const proto::FoundMember& found);
 
   // The servers' own way into that directory.
@@ -33,6 +35,7 @@ class Members {
   Result<stored::Entry> link_for(const proto::ShowMember& wanted);
   // Makes the folders that lead to the link, and gives the last.
   Result<uint64_t> make_folders(uint64_t root, const std::vector<std::string>& path);
+  Result<void> require_no_plain_share(const proto::Membership& membership, const stored::Entry& link);
   Result<void> put_link(const proto::Membership& membership, stored::Entry link);
   Result<void> remove_link(const proto::Membership& membership);
   void remove_empty_folders(uint64_t root, const proto::ShowMember& member);
