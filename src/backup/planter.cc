@@ -303,10 +303,16 @@ Result<void> Planter::narrow(const Bed& bed, const Name& name) {
     tie.set_object(name.object());
     tie.set_generation(name.generation());
     tie.set_grant(name.grant());
-    binding.set_revoked(WICK_TRY(inventory_.judge(tie)) == proto::TieVerdict::REVOKED);
+    const proto::TieVerdict::State state = WICK_TRY(inventory_.judge(tie));
+    // A file that has gone has left no trace of its revocation.
+    const bool is_lent = name.grant() != 0 || (name.dropped_rights() != 0 && !bed.is_sealed);
+    const bool is_in_doubt = state == proto::TieVerdict::GONE && name.kind() == Name::FILE && is_lent;
+    binding.set_revoked(state == proto::TieVerdict::REVOKED || is_in_doubt);
     if (binding.revoked())
       watcher_.remark(bed.path_of(name) +
-                      " has been revoked since the backup, and stays so until `wick cap recover`");
+                      (is_in_doubt ? " was a link to a file that has gone, and may have been revoked"
+                                   : " has been revoked") +
+                      " since the backup, and stays so until `wick cap recover`");
   }
   for (const stored::Anchor& anchor : name.anchors()) {
     if (anchor.membership() != 0) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <random>
+#include <ranges>
 
 #include "directory/users.h"
 #include "protocol/space.wick.h"
@@ -327,6 +328,30 @@ TEST(Quotas, TheNearestRetentionHolds) {
         EXPECT_EQ(kept_after(120s), "000");
       },
       shape);
+}
+
+TEST(Quotas, ARemovedTreeCanBeReachedForAsLongAsItsOwnRetention) {
+  with_names(
+      [](SimCluster& cluster, NameSpace& names) {
+        names.make("/above/long/deep");
+        names.make("/plain");
+        must(Quotas(names.client()).set_retention(names.at("/above/long"), 60s));
+        must(names.write(names.at("/above/long/deep/f"), "kept"));
+        const std::array paths = {"/above", "/above/long", "/above/long/deep", "/above/long/deep/f"};
+        const auto remove_all = [&] {
+          for (const char* path : paths | std::views::reverse) must(names.unlink(names.at(path)));
+        };
+        remove_all();
+        must(names.unlink(names.at("/plain")));
+        cluster.loop().sleep_for(30s);
+        EXPECT_CODE(names.restore(names.at("/plain")), Code::not_found);
+        for (const char* path : paths) ASSERT_TRUE(names.restore(names.at(path))) << path;
+        EXPECT_EQ(must(names.read(names.at(paths.back()))), "kept");
+        remove_all();
+        cluster.loop().sleep_for(90s);
+        EXPECT_CODE(names.restore(names.at("/above")), Code::not_found);
+      },
+      {.settings = {.retention = 4s}});
 }
 
 }  // namespace

@@ -189,6 +189,13 @@ class OnePath(ClusterTest):
                     bob.read(path)
                 self.assertEqual(caught.exception.code, "bad_capability")
 
+    def test_so_does_a_link_to_a_file_that_has_gone_since(self):
+        with connect(self.cluster, "bob") as bob, connect(self.cluster, "ada") as ada:
+            ada.destroy(ada.revoke("/models/hero/file"))
+            bob.unlink("/lent")
+            self.assertIn("may have been revoked", self.restore("/users/bob/lent"))
+            self.assertRaisesRegex(wick.Error, "^bad_capability", bob.read, "/lent")
+
     def test_a_dead_name_comes_back_dead_or_is_named(self):
         for folder in ("/dead", "/lent", "/removed"):
             self.w.mkdir(folder)

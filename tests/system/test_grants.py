@@ -140,7 +140,7 @@ class Grants(ClusterTest):
                 folder, stop = f"{self.tree}/{turn}", f"{self.tree}/sub/stop{turn}"
                 owner.mkdir(folder)
                 owner.restrict(folder, "r")
-                script = (f"for i in $(seq 100000); do for name in a b c d; do echo $i > $name-{{frame}}; done; "
+                script = ("for i in $(seq 100000); do for n in a b c d; do echo $i > $n-{frame}; done; "
                           f"test ! -e /wick{stop} || break; sleep 0.02; done; echo $i")
                 job = self.cluster.text("submit", "--cwd", folder, "--frames", "1-2", "sh", "-ec", script)
                 eventually(lambda: "d-1" in self.cluster.text("ls", folder))

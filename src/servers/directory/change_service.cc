@@ -5,6 +5,7 @@
 #include "servers/common/pass_check.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/removals.h"
 #include "servers/directory/versions.h"
 #include "servers/directory/viewer.h"
 
@@ -147,6 +148,14 @@ Result<void> ChangeService::verify(Call& call) {
 Result<proto::ChangesPage> ChangeService::read(Call& call, const proto::ChangesRequest& request) {
   auto page =
       WICK_TRY(names_.read([&](View& view) { return PageReader(names_, call, request, view).read(); }));
+  std::set<uint64_t> removed;
+  for (const proto::ChangesPage::Home& home : page.homes()) {
+    if (home.has_ended() && !home.capability().empty()) removed.insert(home.directory());
+  }
+  const std::set<uint64_t> left = WICK_TRY(those_that_have_left(names_, call.object(), std::move(removed)));
+  for (proto::ChangesPage::Home& home : *page.mutable_homes()) {
+    if (home.has_ended() && left.contains(home.directory())) home.clear_capability();
+  }
   std::vector<proto::Author*> authors;
   for (Change& change : *page.mutable_changes()) authors.push_back(change.mutable_by());
   // A filter by user would pass over a change whose author had only a number.

@@ -5,6 +5,7 @@
 #include "servers/common/authors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/removals.h"
 #include "servers/directory/viewer.h"
 
 namespace wick::directory {
@@ -44,6 +45,12 @@ bool is_kept_where_it_went(View& view, uint64_t directory, PastEntry move) {
   return true;
 }
 
+void withhold(proto::NameEntry& shown) {
+  Capability dead = Capability::from_wire(shown.capability()).value();
+  dead.check = {};
+  shown.set_capability(dead.wire());
+}
+
 class HistoryReader {
  public:
   HistoryReader(NameGroup& names, const Call& call, const proto::HistoryRequest& request)
@@ -64,6 +71,7 @@ class HistoryReader {
                                   std::bind_front(&HistoryReader::open, this), add));
     reply_.set_more(page.size() == kPageEntries);
     for (const auto& [key, past] : page) show(key, past, *reply_.add_versions());
+    WICK_TRY(shut_moved_directories(page));
     if (request_.with_events()) WICK_TRY(follow_moves(page));
     if (request_.with_authors()) WICK_TRY(add_authors(page));
     if (!has_grants_) return held_up();
@@ -118,6 +126,26 @@ class HistoryReader {
     bare.set_changed(event.former().changed());
     if (event.former().has_modified()) bare.set_modified(event.former().modified());
     return bare;
+  }
+
+  // The founder can reach them anyway. A move that narrows a home leaves it here so that it can be taken
+  // back.
+  Result<void> shut_moved_directories(Page page) {
+    if (const auto caller = author_of(call_); caller && caller->account() == kFounderAccount) return {};
+    const auto is_removed_home = [](const PastEntry& past) {
+      return past.entry().home() && !past.narrowed();
+    };
+    std::set<uint64_t> removed;
+    for (const auto& [key, past] : page) {
+      if (is_removed_home(past)) removed.insert(past.entry().object());
+    }
+    const std::set<uint64_t> left =
+        WICK_TRY(those_that_have_left(names_, call_.object(), std::move(removed)));
+    for (int index = 0; const auto& [key, past] : page) {
+      proto::NameEntry& shown = *reply_.mutable_versions(index++)->mutable_entry();
+      if (is_removed_home(past) && left.contains(past.entry().object())) withhold(shown);
+    }
+    return {};
   }
 
   Result<void> follow_moves(Page page) {
@@ -198,10 +226,7 @@ std::unexpected<Error> taken_away(std::string_view name) {
 }
 
 void withhold_if_taken_away(const Call& call, const PastEntry& past, proto::NameEntry& shown) {
-  if (!is_taken_away(author_of(call), call.capability.rights, past)) return;
-  Capability dead = Capability::from_wire(shown.capability()).value();
-  dead.check = {};
-  shown.set_capability(dead.wire());
+  if (is_taken_away(author_of(call), call.capability.rights, past)) withhold(shown);
 }
 
 bool is_followed(View& view, std::string_view key, GroupId group, const PastEntry& past) {

@@ -82,9 +82,14 @@ Result<void> InventoryService::require_own_directory(uint64_t object) const {
   return fail(Code::invalid, "that is not a directory of this group");
 }
 
-Result<void> InventoryService::complete(uint64_t directory, Item& item) {
+Result<void> InventoryService::complete(uint64_t directory, uint64_t cut, Item& item) {
   proto::Tie& tie = *item.mutable_tie();
-  const proto::Inspection object = WICK_TRY(names_.inspect(tie.object()));
+  proto::Inspection object = WICK_TRY(names_.inspect(tie.object()));
+  // A directory that has been removed since the cut is still in that.
+  if (cut != 0 && object.has_directory() && object.directory().after_cut() >= cut) {
+    object.set_exists(true);
+    object.set_generation(object.directory().generation());
+  }
   if (!object.exists()) {
     item.set_state(TieVerdict::GONE);
     return {};
@@ -136,6 +141,7 @@ Result<void> InventoryService::add_members(uint64_t show, proto::InventoryPage& 
 Result<proto::InventoryPage> InventoryService::list(Call& /*call*/, const proto::InventoryRequest& request) {
   const uint64_t object = request.directory();
   WICK_TRY(require_own_directory(object));
+  uint64_t cut = 0;
   auto page = WICK_TRY(names_.read([&](View& view) -> Result<proto::InventoryPage> {
     const stored::Directory directory =
         WICK_TRY(is_frozen(object) ? load_frozen(view, object, FrozenForm::unsealed_with_links)
@@ -144,6 +150,7 @@ Result<proto::InventoryPage> InventoryService::list(Call& /*call*/, const proto:
     read.set_modified(directory.modified());
     read.set_sealed(directory.sealed());
     read.set_generation(directory.generation());
+    cut = directory.as_of().id();
     read.set_cut(directory.as_of().salt());
     if (const auto live = find_directory(view, live_number(object))) read.set_show(live->show());
     if (const auto schedule =
@@ -181,7 +188,7 @@ Result<proto::InventoryPage> InventoryService::list(Call& /*call*/, const proto:
     if (item.has_by()) authors.push_back(item.mutable_by());
   }
   WICK_TRY(parallel_for(names_.loop(), doubted.size(), kChecksAtOnce,
-                        [&](size_t index) { return complete(object, *doubted[index]); }));
+                        [&](size_t index) { return complete(object, cut, *doubted[index]); }));
   if (!name_users(names_.context(), authors)) return fail(Code::busy);
   if (!page.show().empty() && !page.more()) WICK_TRY(add_members(live_number(object), page));
   page.set_cluster(std::hash<Port>()(names_.keys().first_cluster_port()));

@@ -20,7 +20,7 @@ class InventoryService : public proto::InventoryService {
   Result<proto::Nothing> enrol(Call& call, const proto::Enrolment& enrolment) override;
 
   Result<void> require_own_directory(uint64_t object) const;
-  Result<void> complete(uint64_t directory, proto::InventoryPage::Item& item);
+  Result<void> complete(uint64_t directory, uint64_t cut, proto::InventoryPage::Item& item);
   Result<void> add_members(uint64_t show, proto::InventoryPage& page);
   Result<GrantId> grant_for(const proto::Binding& binding);
 

@@ -5,6 +5,8 @@
 namespace wick::directory {
 namespace {
 
+constexpr size_t kInspectedAtOnce = 32;
+
 // For a removal by 0.1.0. Versions within a directory only rise, so its last removal has the highest.
 Result<uint64_t> find_last_home(NameGroup& names, uint64_t parent, uint64_t directory) {
   uint64_t last = 0;
@@ -34,6 +36,17 @@ Result<LastRemoval> last_removal(NameGroup& names, std::string_view key, const s
         get_record<stored::PastEntry>(view, key::history(parent, key::name_in_history(key), last));
     return past && past->entry().object() == home.object() ? LastRemoval::same_name : LastRemoval::other_name;
   });
+}
+
+Result<std::set<uint64_t>> those_that_have_left(NameGroup& names, uint64_t parent,
+                                                std::set<uint64_t> directories) {
+  const std::vector all(directories.begin(), directories.end());
+  WICK_TRY(parallel_for(names.loop(), all.size(), kInspectedAtOnce, [&](size_t index) -> Result<void> {
+    const proto::Inspection found = WICK_TRY(names.inspect(all[index]));
+    if (!found.has_directory() || found.directory().parent() == parent) directories.erase(all[index]);
+    return {};
+  }));
+  return directories;
 }
 
 }  // namespace wick::directory

@@ -5,6 +5,7 @@
 #include "servers/common/pass_check.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/removals.h"
 #include "servers/directory/totals/totals_commands.h"
 
 namespace wick::directory {
@@ -26,7 +27,7 @@ Result<void> SpaceService::verify(Call& call) {
 Result<proto::KeptPage> SpaceService::list_kept(Call& call, const proto::KeptRequest& request) {
   const std::string prefix =
       request.entries() ? key::entry(call.object(), {}) : key::history_of(call.object(), request.name());
-  return names_.read([&](View& view) -> Result<proto::KeptPage> {
+  auto listed = WICK_TRY(names_.read([&](View& view) -> Result<proto::KeptPage> {
     const stored::Directory directory = WICK_TRY(open_even_if_removed(view, names_, call.capability));
     proto::KeptPage page;
     if (request.if_removed() && !directory.removed() && !directory.sealed()) return page;
@@ -57,7 +58,19 @@ Result<proto::KeptPage> SpaceService::list_kept(Call& call, const proto::KeptReq
     };
     view.scan(request.after().empty() ? prefix : prefix + request.after() + '\0', prefix_end(prefix), add);
     return page;
-  });
+  }));
+  const auto directory_of = [](const proto::KeptPage::Kept& kept) {
+    return Capability::from_wire(kept.directory()).value_or(Capability()).object;
+  };
+  std::set<uint64_t> removed;
+  for (const proto::KeptPage::Kept& kept : listed.kept()) {
+    if (!request.entries() && !kept.directory().empty()) removed.insert(directory_of(kept));
+  }
+  const std::set<uint64_t> left = WICK_TRY(those_that_have_left(names_, call.object(), std::move(removed)));
+  auto& kept = *listed.mutable_kept();
+  const auto has_left = [&](const proto::KeptPage::Kept& each) { return left.contains(directory_of(each)); };
+  kept.erase(std::remove_if(kept.begin(), kept.end(), has_left), kept.end());
+  return listed;
 }
 
 Result<proto::TreeSpace> SpaceService::measure(Call& call, const proto::Nothing& /*request*/) {

@@ -210,13 +210,25 @@ Result<void> sweep_history(NameGroup& names, bool& left_some) {
     left_some |= !own;
     return !own ? Duration::max() : *own ? **own : *of_cluster;
   };
+  // A removed tree can be restored or forgotten only while the directories above it can.
+  std::optional<Result<std::map<uint64_t, Duration>>> ways;
+  const auto needed_for = [&](uint64_t directory) {
+    if (!ways) ways = names.limits().ways_to_removed_trees();
+    left_some |= !*ways;
+    return !*ways ? Duration::max() : (*ways)->contains(directory) ? (*ways)->at(directory) : 0s;
+  };
   return each_page(names, key::kHistory, old, [&](Records records) {
     std::map<uint64_t, Duration> retentions;
     std::erase_if(records, [&](const auto& record) {
       if (record.second.forgotten()) return false;
       const uint64_t directory = key::directory_in(record.first, names.id());
       if (!retentions.contains(directory)) retentions[directory] = retention_of(directory);
-      return !has_expired(record.second, retentions.at(directory), read_at);
+      if (!has_expired(record.second, retentions.at(directory), read_at)) return true;
+      const stored::Entry& entry = record.second.entry();
+      const uint64_t removed = key::name_in_history(record.first).empty() ? directory
+                               : entry.home()                             ? entry.object()
+                                                                          : 0;
+      return removed != 0 && !has_expired(record.second, needed_for(removed), read_at);
     });
     return end_records(names, records, left_some);
   });

@@ -121,6 +121,46 @@ Duration Limits::shortest_retention() const {
   return shortest;
 }
 
+Result<proto::RemovedTrees> Limits::own_removed_trees() {
+  return names_.group().query([&](View& view) -> Result<proto::RemovedTrees> {
+    proto::RemovedTrees removed;
+    view.scan(key::kLimits, prefix_end(key::kLimits), [&](std::string_view key, std::string_view value) {
+      const int64_t retention = parse_record<proto::TreeLimits>(value).retention();
+      if (retention == 0) return true;
+      proto::RemovedTrees::Tree& tree = *removed.add_trees();
+      tree.set_directory(key::directory_in(key, names_.id()));
+      tree.set_retention(retention);
+      return true;
+    });
+    const auto is_not_removed = [&](const proto::RemovedTrees::Tree& tree) {
+      return !find_directory(view, tree.directory()).value_or(stored::Directory()).removed();
+    };
+    auto& trees = *removed.mutable_trees();
+    trees.erase(std::remove_if(trees.begin(), trees.end(), is_not_removed), trees.end());
+    return removed;
+  });
+}
+
+Result<std::map<uint64_t, Duration>> Limits::ways_to_removed_trees() {
+  std::map<uint64_t, Duration> longest;
+  if (!is_open(Gate::totals, names_.group().version())) return longest;
+  const ServerContext& context = names_.context();
+  WICK_TRY(names_.for_each_group([&](GroupId group) -> Result<void> {
+    const Via via = context.to_group(group, names_.loop().now() + kPeerTimeout);
+    const proto::RemovedTrees removed = WICK_TRY(
+        proto::TotalsPeersStub(context.kernel()).list_removed_trees(context.keys.server_pass(), {}, via));
+    for (const proto::RemovedTrees::Tree& tree : removed.trees()) {
+      WICK_TRY(climb(tree.directory(), {kFreshEnoughToRefuse, kPeerTimeout}, [&](const proto::Climb& part) {
+        for (const uint64_t each : part.directories())
+          longest[each] = std::max(longest[each], Duration(tree.retention()));
+        return true;
+      }));
+    }
+    return {};
+  }));
+  return longest;
+}
+
 Result<void> Limits::climb(uint64_t directory, Freshness wanted, const Visitor& visit) {
   for (size_t climbed = 0; directory != 0;) {
     // A recovery may have left a loop of parents.

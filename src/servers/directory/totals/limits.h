@@ -31,6 +31,10 @@ class Limits {
   void forget_unused();
   // Of any tree, as far as this leader has heard.
   Duration shortest_retention() const;
+  // For each directory on the way to a removed tree that has a retention: the longest of those. It asks every
+  // group for its `own_removed_trees`.
+  Result<std::map<uint64_t, Duration>> ways_to_removed_trees();
+  Result<proto::RemovedTrees> own_removed_trees();
 
   // The leader's duty.
   void keep_telling();

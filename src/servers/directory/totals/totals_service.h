@@ -28,6 +28,10 @@ class TotalsService final : public proto::TotalsPeersService {
     return names_.limits().climb_here(request.directory());
   }
 
+  Result<proto::RemovedTrees> list_removed_trees(Call& /*call*/, const proto::Nothing& /*request*/) override {
+    return names_.limits().own_removed_trees();
+  }
+
   NameGroup& names_;
   Reporter& reporter_;
 };
