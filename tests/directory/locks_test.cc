@@ -112,6 +112,33 @@ TEST(Locks, ASilentHolderLosesItsLockOnlyIfAskedAndThenChangesNothing) {
   });
 }
 
+TEST(Locks, AHolderWhoseAnswersAreLateKeepsItsLock) {
+  with_names([](SimCluster& cluster, NameSpace&) {
+    cluster.on("w0", [&](Client& session) {
+      FileLock lock(Claimant::for_client(session), kFile, kFcntl, {});
+      EXPECT_TRUE(gets(lock, kAll));
+      // Other traffic keeps 0.8 s of packets in its link's queue.
+      cluster.world().network().uplinks[cluster.machine("w0").ip()] = {100'000, 10'000};
+      Loop& loop = session.session.loop();
+      Threads filling(loop);
+      filling.spawn([&] {
+        const std::unique_ptr<Socket> socket = must(loop.bind({}));
+        const std::vector<uint8_t> packet(900);
+        for (int sent = 0;; loop.sleep_for(++sent < 80 ? 0ms : 10ms)) socket->send({}, packet);
+      });
+      loop.sleep_for(100ms);
+      Threads other(cluster.loop());
+      other.spawn([&] {
+        FileLock rival(Claimant::for_client(cluster.client()), kFile, kFcntl, {});
+        EXPECT_FALSE(gets(rival, kAll));
+      });
+      loop.sleep_for(10s);
+      EXPECT_EQ(other.size(), 0);
+      EXPECT_EQ(cluster.world().total("claims_revoked_total"), 0);
+    });
+  });
+}
+
 TEST(Locks, ASilentHolderKeepsTheLocksAndNamesThatNobodyWants) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     Capability top = names.make("/0");

@@ -191,7 +191,7 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
 }
 
 // Each call counts for no more than its own time limit, so a pause of this server is not the holder's
-// silence.
+// silence. It stays open after that, since a late answer shows that the holder lives.
 Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Claim& claim,
                                                               const proto::RecallRequest& request,
                                                               stored::Silence before) {
@@ -199,10 +199,22 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
   Kernel& kernel = names_.context().kernel();
   const Port port = WICK_TRY(Port::from_wire(claim.port()));
   bool followed = false;
+  std::optional<Address> hinted;
   const auto note = [&](Duration silence) {
     before.set_nanoseconds(silence.count());
     return commit_silence(before);
   };
+  std::optional<RecallReply> reply;
+  Instant failed = Instant::min();  // When the last call that failed began.
+  Signal ended(loop);
+  const auto call = [&](Instant began) {
+    Result<RecallReply> answer =
+        proto::ClaimHolderStub(kernel).recall({port}, request, {began + kClaimSilence});
+    if (answer && !reply) reply = *std::move(answer);
+    failed = std::max(failed, began);
+    ended.notify_all();
+  };
+  Threads calls(loop);
   for (Duration silence(before.nanoseconds()); silence < kClaimSilence;) {
     if (!names_.group().leading()) return held_up();
     if (silence >= kSilenceStep) WICK_TRY(note(silence));
@@ -210,12 +222,15 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
     if (has_lost_its_login(names_.context(), claim) || names_.claims().find(claim.id()) == nullptr) break;
     const Instant began = loop.now();
     const Address address = address_of(claim);
-    kernel.hint(port, address);
+    // A hint starts a slow handshake afresh.
+    if (std::exchange(hinted, address) != address) kernel.hint(port, address);
     if (names_its_login(claim)) {
-      if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit})) {
-        WICK_TRY(note(0s));
-        return *std::move(reply);
-      }
+      calls.spawn([&, began] { call(began); });
+      ended.wait_for([&] { return reply || failed == began; }, began + kRecallCallLimit);
+    }
+    if (reply) {
+      WICK_TRY(note(0s));
+      return reply;
     }
     loop.sleep_until(began + kShortestCall);
     silence += std::min<Duration>(loop.now() - began, kRecallCallLimit);
