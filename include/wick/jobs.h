@@ -125,6 +125,8 @@ enum class Stream : uint8_t { out, err };
 using OutputSink = std::function<Result<void>(const proto::Attempt&, Stream, std::string_view)>;
 // Is told of an attempt that has ended, after the last of its output.
 using EndSink = std::function<Result<void>(const proto::Attempt&)>;
+// Is given the process of an attempt that has been found running.
+using StartSink = std::function<void(const Capability& process)>;
 
 // Blocks until it has the bytes at that offset of a standard input. Empty at the end. It is asked for a
 // second piece only once the command has read the first.
@@ -148,7 +150,7 @@ class Jobs {
   // `whole`, missing any of it is a failure.
   Result<JobResult> follow(const Capability& job, const OutputSink& sink, Instant deadline = kNever,
                            const InputSource& input = nullptr, bool whole = false,
-                           const EndSink& ended = nullptr);
+                           const EndSink& ended = nullptr, const StartSink& started = nullptr);
   // What every attempt has written so far, in order of task and attempt. No frames means all.
   Result<void> logs(const Capability& job, const OutputSink& sink, std::string_view frames = {});
 

@@ -1,4 +1,5 @@
 // `wick run`: a job that stands in for a local command, with its input, output, signals and exit status.
+#include <fmt/core.h>
 #include <poll.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
@@ -13,6 +14,8 @@
 #include "client/connect/leaders_file.h"
 #include "platform/linux/descriptor.h"
 #include "protocol/cluster.h"
+#include "protocol/for_ever.h"
+#include "protocol/outage.h"
 #include "wick/processes.h"
 
 namespace wick::cli {
@@ -57,6 +60,7 @@ class Foreground {
  private:
   bool one_attempt() const { return request_.options.frames.empty() && request_.options.retries == 0; }
   int next_signal(Instant deadline);
+  [[noreturn]] void leave(int signal) const;
   void pass_signals_on();
   bool has_signal() const;
   Result<std::string> read_input(JobInput& input, uint64_t offset);
@@ -69,7 +73,9 @@ class Foreground {
   const JobRequest& request_;
   int signals_;
   std::optional<Capability> job_;
+  std::optional<Capability> process_;  // Of the last attempt that was seen running, until it ends.
   int signalled_ = 0;
+  bool has_killed_command_ = false;
   bool has_passed_signal_on_ = false;
   int fatal_signal_ = 0;
   uint64_t input_read_ = 0;  // By the attempt that has read the most.
@@ -88,23 +94,47 @@ int Foreground::next_signal(Instant deadline) {
   return static_cast<int>(signal.ssi_signo);
 }
 
-// The command may handle the first signal itself. A second kills the job, and a third just leaves.
+// A death by the signal would otherwise say that the job has ended.
+void Foreground::leave(int signal) const {
+  if (!job_) {
+    fmt::print(stderr, "wick: the servers have not answered, so the job may yet start; see `wick jobs`\n");
+  } else if (!has_killed_command_) {
+    fmt::print(stderr, "wick: the job has not been seen to end, and may still run: `wick kill {}`\n",
+               sequence_of(job_->object));
+  }
+  die_of(signal);
+}
+
+// The command may handle the first signal itself. A second kills the job, and a third just leaves. In an
+// outage not even its processor takes a signal, since it cannot check the sender's login.
 void Foreground::pass_signals_on() {
   signalled_ = next_signal(kNever);
-  if (!submitted_.wait_for([&] { return job_.has_value(); }, loop_.now() + kHurry)) die_of(signalled_);
+  if (!submitted_.wait_for([&] { return job_.has_value(); }, loop_.now() + kHurry)) leave(signalled_);
   Client hurried = client_;
   hurried.timeout = kHurry;
-  const auto running = Jobs(hurried).processes(*job_);
-  if (one_attempt() && running && running->size() == 1 &&
-      Processes(hurried).signal(running->front(), signalled_)) {
+  if (one_attempt() && !process_) {
+    if (const auto running = Jobs(hurried).processes(*job_); running && running->size() == 1)
+      process_ = running->front();
+  }
+  if (const std::optional<Capability> process = process_;
+      one_attempt() && process && Processes(hurried).signal(*process, signalled_)) {
     has_passed_signal_on_ = true;
     signal_passed_on_.notify_all();
     const bool typed = signalled_ == SIGINT || signalled_ == SIGQUIT;
     next_signal(typed ? kNever : loop_.now() + request_.process.grace);
-    std::ignore = Processes(hurried).signal(running->front(), SIGKILL);
+    has_killed_command_ = Processes(hurried).signal(*process, SIGKILL).has_value();
   }
-  threads_.spawn([this] { die_of(next_signal(kNever)); });
-  std::ignore = Jobs(client_).kill(*job_);
+  threads_.spawn([this] { leave(next_signal(kNever)); });
+  threads_.spawn([this, hurried] {
+    if (has_killed_command_) return;
+    if (const auto status = Jobs(hurried).status(*job_); !status && is_outage(status.error()))
+      fmt::print(stderr, "wick: the servers do not answer, so the job is not killed yet; still trying\n");
+  });
+  // Whoever has sent a signal does not mean to wait out an outage, as the job's follower would.
+  for (Result<void> killed = Jobs(client_).kill(*job_); !killed && is_outage(killed.error());) {
+    if (!Jobs(hurried).status(*job_)) leave(signalled_);
+    killed = Jobs(client_).kill(*job_);
+  }
 }
 
 bool Foreground::has_signal() const {
@@ -139,13 +169,18 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
     return noted(stream == Stream::out ? output.add(attempt, bytes) : write(stream, bytes));
   };
   const EndSink ended = [&](const proto::Attempt& attempt) {
+    process_.reset();
     input_read_ = std::max(input_read_, attempt.ending().input_read());
     return noted(output.end(attempt));
   };
   InputSource source;
   if (process.input_open) source = [&](uint64_t offset) { return noted(read_input(input, offset)); };
 
-  Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source, process.whole_output, ended);
+  // The job waits out an outage, so this does too.
+  Client patient = client_;
+  if (deadline == kNever) patient.timeout = kForEver;
+  Result<JobResult> result = Jobs(patient).follow(*job_, sink, deadline, source, process.whole_output, ended,
+                                                  [this](const Capability& started) { process_ = started; });
   if (!failed_here) {
     if (const Result<void> finished = noted(output.finish()); !finished) result = fail(finished.error());
   }

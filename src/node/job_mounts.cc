@@ -3,6 +3,7 @@
 #include "mount/mount.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/warm_up.h"
+#include "protocol/for_ever.h"
 
 namespace wick {
 namespace {
@@ -32,8 +33,11 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
       client.session.background().spawn(
           [clock = caches->clock, own = Client{client.session, client.login}] { clock->read_ahead(own); });
     }
+    // Programs take an error for a missing file, and nobody is there to start a job again.
+    Client patient = client;
+    patient.timeout = kForEver;
     std::shared_ptr<Mount> served =
-        WICK_TRY(Mount::serve(loop, client,
+        WICK_TRY(Mount::serve(loop, patient,
                               {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
                                fuse.lister_descriptor, fuse.turns_descriptor}));
     Mount* mount = served.get();

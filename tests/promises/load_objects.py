@@ -16,8 +16,7 @@ SIZES = [0, 1, 900, 900, 900, 32_768, 32_769, 100_000, 262_145, 3_000_000]
 LARGEST_SINGLE_CALL = 2 << 20
 KEPT_FILES = 120
 MARK_START = 'echo > ran.$WICK_ATTEMPT.$(head -c8 /dev/urandom | od -An -tx8 | tr -d " ") || exit 9; '
-# It ends if it cannot open its output. A failed write or close it ignores, so those are for Wick to report.
-JOB = MARK_START + 'sleep "$0"; { echo $WICK_ATTEMPT; true; } > out || exit 9; echo $WICK_ATTEMPT'
+JOB = MARK_START + 'sleep "$0"; echo $WICK_ATTEMPT > out; echo $WICK_ATTEMPT'
 ENDLESS_JOB = MARK_START + 'while :; do echo $((n += 1)) > out; done'
 
 

@@ -52,6 +52,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   }
 
   SettledFiles settle(const Verdict& verdict) override {
+    changed_.wait_for([this] { return !saves_stall_; });
     if (!saved_ || ending_->cause() != Ending::EXITED || ending_->status() != 0) return {saved_};
     HeldOutputs held;
     if (publish_) held["/output"] = Entry{.kind = EntryKind::file, .size = 1};
@@ -87,6 +88,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
     sink_(stream, text);
   }
   void end_as(const Ending& ending) override { end(ending); }
+  void stall_saves() override { saves_stall_ = true; }
   void lose_a_file(Error error) override { saved_ = fail(std::move(error)); }
   void write_output(std::function<Result<void>()> publish) override { publish_ = std::move(publish); }
 
@@ -140,6 +142,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   bool paused_ = false;
   bool held_ = false;
   Result<void> saved_;
+  bool saves_stall_ = false;
   std::function<Result<void>()> publish_;
   std::optional<Ending> ending_;
   Signal changed_{loop_};

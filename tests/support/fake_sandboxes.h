@@ -28,6 +28,8 @@ class FakeProcess {
   virtual void end_as(const proto::Ending& ending) = 0;
   // As if a file had not been saved, and the command had ignored the error.
   virtual void lose_a_file(Error error) = 0;
+  // As if the servers that must take one of its files never answered.
+  virtual void stall_saves() = 0;
   // As if it had written a declared output. `publish` runs if that is to change.
   virtual void write_output(std::function<Result<void>()> publish) = 0;
 

@@ -347,17 +347,16 @@ class Failing(ClusterTest):
         cluster.run("wait", job)
         self.assertEqual(cluster.json("stat", "/f")["mode"], 0o700)
 
-    def test_a_job_whose_change_has_an_unknown_outcome_fails_and_so_is_fenced(self) -> None:
-        cluster, job, sleeper = self.start_late_chmod("|| { sleep 600; true; }")
-        p0 = cluster.nodes()["p0"]["pid"]
+    def test_a_change_that_gets_no_answer_is_awaited_until_its_outcome_is_known(self) -> None:
+        cluster, job, sleeper = self.start_late_chmod("|| exit 1")
         # While a lease is running, a change is not even sent until a server has answered a ping.
         time.sleep(5)
         cluster.run("fault", "pause", "s0", "s1", "s2")
         os.kill(sleeper, signal.SIGKILL)
-        [after_timeout] = eventually(lambda: set(sleepers(p0)) - {sleeper}, 90)
-        os.kill(after_timeout, signal.SIGKILL)
+        time.sleep(33)
         cluster.run("fault", "resume", "s0", "s1", "s2")
-        self.assertIn('a change to "f"', cluster.error("wait", job, status=125))
+        cluster.run("wait", job)
+        self.assertEqual(cluster.json("stat", "/f")["mode"], 0o700)
 
     def test_a_queued_job_outlasts_down_and_up(self) -> None:
         cluster = self.start(processors=1, slots=1)

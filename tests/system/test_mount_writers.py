@@ -2,11 +2,9 @@
 
 import os
 import re
-import signal
-import time
 from pathlib import Path
 
-from cluster import CORES, SANITIZED, eventually, pids_of
+from cluster import CORES, SANITIZED, eventually
 from deaths import DeathsTest
 from mounts import shell
 
@@ -196,50 +194,6 @@ mapped("third")""")
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
         self.cluster.run("restore", f"{self.name}/frame")
         self.assertEqual((self.b / "frame").read_text(), "whole\n")
-
-    def close_while_storage_is_down(self, *flags: str) -> tuple[str, bool]:
-        """The job, and whether its close returned without the servers. They then stay away for 32 s."""
-        (self.a / "frame").write_text("old")
-        (self.a / "started").unlink(missing_ok=True)
-        (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
-                                            touch started; sleep 600 3>&- & wait""")
-        command = f"bash careless {os.urandom(8).hex()}"
-        job = self.cluster.text("submit", "--cwd", self.name, *flags, "--", *command.split())
-        eventually((self.b / "started").exists)
-        eventually(lambda: len(pids_of(command)) == 1)
-        self.cluster.run("fault", "kill", "s0", "s1", "s2")
-        signalled = time.monotonic()
-        os.kill(pids_of(command)[0], signal.SIGUSR1)
-        eventually(lambda: not pids_of(command), 90)
-        was_behind = time.monotonic() < signalled + 29
-        time.sleep(32 if was_behind else 0)
-        for server in ("s0", "s1", "s2"):
-            self.cluster.run("node", "start", server)
-        return job, was_behind
-
-    def expect_failed_close(self, job: str) -> None:
-        self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
-        self.assertEqual((self.b / "frame").read_text(), "old")
-        eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/frame"))
-        self.cluster.run("restore", f"{self.name}/frame")
-        self.assertEqual((self.b / "frame").read_text(), "whole\n")
-
-    def test_an_isolated_jobs_close_is_saved_after_an_outage_that_outlasts_its_timeout(self) -> None:
-        # A close goes behind the job only while its claim lasts, and a busy machine may miss that.
-        for _ in range(3):
-            job, was_behind = self.close_while_storage_is_down()
-            if was_behind:
-                break
-            self.expect_failed_close(job)
-        self.assertTrue(was_behind)
-        self.cluster.run("wait", job)
-        self.assertEqual((self.b / "frame").read_text(), "whole\n")
-
-    def test_a_close_while_storage_stays_down_fails_the_job_and_keeps_the_old_version(self) -> None:
-        self.cluster.configure(jobs_may_use_network=True)
-        job, was_behind = self.close_while_storage_is_down("--network")
-        self.assertFalse(was_behind)
-        self.expect_failed_close(job)
 
     def test_memory_stays_bounded_while_a_job_writes_and_reads_a_large_file(self) -> None:
         self.cluster.write_settings(file_cache="256M")  # Otherwise the cache grows with the machine.

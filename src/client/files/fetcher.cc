@@ -2,6 +2,7 @@
 
 #include "client/files/leaf_hashes.h"
 #include "client/files/tracker.h"
+#include "protocol/for_ever.h"
 
 namespace wick::files {
 namespace {
@@ -128,6 +129,7 @@ void Fetcher::get_soon(const OpenFile& file, Extent extent, Duration timeout) {
 }
 
 void Fetcher::fetch_soon(const OpenFile& file, Position position, Leaves leaves, Duration timeout) {
+  timeout = never_for_ever(timeout);
   const size_t charge =
       ChunkCache::charge_for(std::min(file.shape().size_at(position), std::popcount(leaves) * kLeafSize));
   if (position.level == 0 && bytes_on_the_way_ + charge > chunks_.window()) return;
@@ -325,7 +327,8 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
 Result<void> Fetcher::accept_from(const Candidate& holder, Wanted& wanted, const Pool::Sent& sent) {
   Result<void> accepted = accept(wanted, sent);
   if (!accepted && accepted.error().code == Code::corrupt) {
-    background_.spawn([this, complaint = wanted.request, holder, deadline = deadline_of(wanted)]() mutable {
+    const Instant deadline = std::min(deadline_of(wanted), loop_.now() + never_for_ever(wanted.timeout));
+    background_.spawn([this, complaint = wanted.request, holder, deadline]() mutable {
       complaint.set_complaint(true);
       std::ignore = storage_.read({holder.port}, complaint, {deadline});
     });

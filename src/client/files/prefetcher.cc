@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "protocol/for_ever.h"
+
 namespace wick::files {
 namespace {
 
@@ -22,7 +24,7 @@ Prefetcher::Prefetcher(Loop& loop, ChunkCache& chunks, Holders& holders, Hasher&
       runner_(loop_) {}
 
 void Prefetcher::add(const OpenFile& file, uint64_t chunk, Duration timeout) {
-  Guess guess{file, {0, chunk}, timeout};
+  Guess guess{file, {0, chunk}, never_for_ever(timeout)};
   if (queued_ + on_the_way_ + guess.charge() > std::min(kMaxQueued, chunks_.capacity() / 2)) {
     ++loop_.counter("file_prefetches_dropped_total");
     return;

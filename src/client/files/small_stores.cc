@@ -4,6 +4,11 @@
 #include "protocol/file.wick.h"
 
 namespace wick::files {
+namespace {
+
+constexpr Duration kLookForWaiters = 30s;
+
+}  // namespace
 
 struct SmallStores::Gathering {
   Gathering(Loop& loop, const Capability& pass, const Port& holder)
@@ -46,13 +51,20 @@ Result<proto::StoreReply> SmallStores::store(const Client& client, const Port& h
 // It runs once the threads that are ready have had their turn.
 void SmallStores::send(const std::shared_ptr<Gathering>& call) {
   std::erase(gathering_, call);
-  call->reply = proto::StorageStub(session_.kernel())
-                    .store_many(call->pass, call->request,
-                                {.deadline = call->deadline,
-                                 .to = call->holder,
-                                 .bulk = Bytes(std::move(call->bulk)),
-                                 .stretch_until = call->stretch_until});
-  call->answered.notify_all();
+  Threads calling(session_.loop());
+  calling.spawn([&] { call_holder(*call); });
+  // A holder may be dead, and a deadline far off, when another holder has long had the files.
+  while (!calling.join(session_.loop().now() + kLookForWaiters) && call.use_count() > 1) continue;
+}
+
+void SmallStores::call_holder(Gathering& call) {
+  call.reply = proto::StorageStub(session_.kernel())
+                   .store_many(call.pass, call.request,
+                               {.deadline = call.deadline,
+                                .to = call.holder,
+                                .bulk = Bytes(std::move(call.bulk)),
+                                .stretch_until = call.stretch_until});
+  call.answered.notify_all();
 }
 
 }  // namespace wick::files

@@ -24,6 +24,7 @@ class SmallStores {
   struct Gathering;
 
   void send(const std::shared_ptr<Gathering>& call);
+  void call_holder(Gathering& call);
 
   Session& session_;
   std::vector<std::shared_ptr<Gathering>> gathering_;

@@ -4,6 +4,7 @@
 
 #include "client/files/file_cache.h"
 #include "client/locate/locator.h"
+#include "protocol/for_ever.h"
 #include "protocol/keep_alive.h"
 #include "protocol/outage.h"
 
@@ -61,11 +62,11 @@ Staging::~Staging() {
 }
 
 void Staging::release(const Copy& copy) {
-  client_.session.file_cache().errands.spawn([storage = storage_, pass = client_.login.file_pass,
-                                              request = request_for(),
-                                              via = Via{client_.deadline(), copy.holder.port}] {
-    std::ignore = storage.release(pass, request, via);
-  });
+  const Instant deadline =
+      std::min(client_.deadline(), client_.session.loop().now() + never_for_ever(client_.timeout));
+  client_.session.file_cache().errands.spawn(
+      [storage = storage_, pass = client_.login.file_pass, request = request_for(),
+       via = Via{deadline, copy.holder.port}] { std::ignore = storage.release(pass, request, via); });
 }
 
 proto::UploadChunk Staging::request_for(const Hash& hash) const {

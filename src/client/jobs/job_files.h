@@ -33,7 +33,8 @@ struct SettledFiles {
   // One line that names what went into the history unfinished, if anything did.
   std::string unfinished = {};
   proto::Waits waits = {};
-  bool in_doubt = false;  // The process has no fence, and one of its changes may yet take effect.
+  bool in_doubt = false;    // The process has no fence, and one of its changes may yet take effect.
+  bool met_outage = false;  // A call or a save failed for want of servers.
 };
 
 }  // namespace wick

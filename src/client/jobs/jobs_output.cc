@@ -31,7 +31,7 @@ constexpr std::string_view kOutputCut = "\n[wick: cut here; the job's logs have 
 class Reader {
  public:
   Reader(const Client& client, const Capability& job, const OutputSink& sink, const InputSource& input,
-         bool whole = false, EndSink ended = nullptr)
+         bool whole = false, EndSink ended = nullptr, StartSink started = nullptr)
       : client_(client),
         loop_(client.session.loop()),
         job_(job),
@@ -39,6 +39,7 @@ class Reader {
         input_(input),
         whole_(whole),
         ended_(std::move(ended)),
+        started_(std::move(started)),
         writing_(loop_, 1) {}
 
   Result<void> read_so_far(const proto::Attempt& attempt);
@@ -74,6 +75,7 @@ class Reader {
   const InputSource& input_;
   bool whole_;
   EndSink ended_;
+  StartSink started_;
   std::set<uint32_t> cut_tasks_;
 
   std::vector<uint32_t> attempts_read_;  // By task.
@@ -196,6 +198,7 @@ Result<void> Reader::take(const proto::Attempt& attempt) {
   if (attempt.process().empty() || (positions_.size() >= kMaxLiveAttempts && !input_)) return {};
   Position& live = position(attempt);
   if (std::exchange(live.attached, true)) return {};
+  if (started_) started_(WICK_TRY(process_of(client_, attempt)));
   // The processor may be out of reach for a while, or not have its order yet. The attempt's end cancels this.
   live.threads.spawn([this, attempt] {
     std::ignore = retry(
@@ -347,8 +350,9 @@ Result<JobResult> Jobs::wait(const Capability& job, Instant deadline) {
 }
 
 Result<JobResult> Jobs::follow(const Capability& job, const OutputSink& sink, Instant deadline,
-                               const InputSource& input, bool whole, const EndSink& ended) {
-  Reader reader(client_, job, sink, input, whole, ended);
+                               const InputSource& input, bool whole, const EndSink& ended,
+                               const StartSink& started) {
+  Reader reader(client_, job, sink, input, whole, ended, started);
   JobResult result = WICK_TRY(result_of(WICK_TRY(reader.follow(deadline))));
   if (!reader.cut()) return result;
   add_reason(result,

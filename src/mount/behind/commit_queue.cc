@@ -36,11 +36,7 @@ std::vector<InodeRef> drafts_of(const Batch::Part& part) {
 }  // namespace
 
 CommitQueue::CommitQueue(Tree& tree)
-    : tree_(tree),
-      changed_(tree.loop),
-      deadline_(tree.client, tree.loop),
-      uploads_(tree.loop, tree.publisher),
-      sender_(tree.loop) {}
+    : tree_(tree), changed_(tree.loop), uploads_(tree.loop, tree.publisher), sender_(tree.loop) {}
 
 Batch::Part& CommitQueue::part_for(const InodeRef& directory, const ClaimedRef& claimed) {
   const uint64_t object = directory->entry.capability.object;
@@ -150,12 +146,12 @@ bool CommitQueue::has_room() const {
 }
 
 void CommitQueue::wait_for_room() {
-  if (!has_room()) deadline_.count_during([this] { changed_.wait_for([this] { return has_room(); }); });
+  changed_.wait_for([this] { return has_room(); });
 }
 
 void CommitQueue::flush() {
   tree_.occupied.catch_up();
-  if (done_ < last_number_) deadline_.count_during([this] { flush_through(last_number_); });
+  if (done_ < last_number_) flush_through(last_number_);
 }
 
 void CommitQueue::flush_through(uint64_t number) {
@@ -214,7 +210,6 @@ void CommitQueue::send_batches() {
     if (sealed_.empty()) seal();
     Batch& batch = *sealed_.front();
     if (!failure_) {
-      deadline_.begin_batch();
       tree_.occupied.catch_up();
       if (const Result<void> committed = commit(batch); !committed) failure_ = committed.error();
     }
@@ -297,9 +292,7 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
 }
 
 Result<void> CommitQueue::send_once(Batch& batch, const std::vector<InodeRef>& drafts) {
-  WICK_TRY(retry(
-      {tree_.loop, kUploadPause}, [&] { return uploads_.finish(drafts); },
-      [this](const Error& error) { return is_outage(error) && tree_.loop.now() < deadline_.get(); }));
+  WICK_TRY(retry({tree_.loop, kUploadPause}, [&] { return uploads_.finish(drafts); }));
   std::map<const Inode*, NameChange> changes;
   for (const InodeRef& inode : drafts)
     changes.emplace(inode.get(), WICK_TRY(tree_.publisher.change_for(*inode)));
@@ -330,12 +323,7 @@ Result<void> CommitQueue::send_once(Batch& batch, const std::vector<InodeRef>& d
   const Semaphore::Held changing = call.cached.empty() ? Semaphore::Held() : tree_.committer.begin_change();
   sent_ = sealed_.front()->number;
   const Instant asked = tree_.loop.now();
-  std::vector<Entry> entries;
-  const auto send = [&](const Client& client) -> Result<void> {
-    entries = WICK_TRY(call.send(client, may_cache));
-    return {};
-  };
-  WICK_TRY(deadline_.limit(send));
+  std::vector<Entry> entries = WICK_TRY(call.send(tree_.client, may_cache));
   ++tree_.loop.counter("mount_batches_total");
   for (Batch::Part& part : batch.parts | std::views::values) {
     if (part.made) tree_.claimed.made(part.claimed, asked);

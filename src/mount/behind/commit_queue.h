@@ -8,7 +8,6 @@
 #include <memory>
 
 #include "mount/behind/batch.h"
-#include "mount/behind/batch_deadline.h"
 #include "mount/behind/early_uploads.h"
 
 namespace wick::mount {
@@ -97,7 +96,6 @@ class CommitQueue {
   bool ending_ = false;
   std::optional<Error> failure_;
   Signal changed_;
-  BatchDeadline deadline_;
   EarlyUploads uploads_;
   Threads sender_;
 };

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "mount/files/footing.h"
+#include "mount/files/patience.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {
@@ -399,7 +400,7 @@ void Drafts::connection_ended() {
 
 void Drafts::finish_open_files() {
   // Linux releases a dead process's files a moment later, but not if the connection ends first.
-  released_.wait_for([&] { return open_.empty() || !connected_; }, client_.deadline());
+  released_.wait_for([&] { return open_.empty() || !connected_; }, local_deadline(client_));
   bare_releases_.wait();
   releases_.wait();
   for (const InodeRef& inode : held_files()) {

@@ -60,6 +60,12 @@ void Failures::note(const Error& cause) {
   if (for_job_ && !first_) first_ = cause;
 }
 
+void Failures::note_outage(const std::string& path, const Error& cause) {
+  met_outage_ = true;
+  note({Code::unavailable, fmt::format("a call about {} got an error, so its results may be wrong: {}",
+                                       path.empty() ? "a folder" : quoted_name(path), cause.message)});
+}
+
 void Failures::note_held(Inode& inode) {
   const InodeRef file = inode.shared_from_this();
   std::erase_if(held_, [&](const InodeRef& each) {

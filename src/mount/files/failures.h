@@ -6,6 +6,7 @@
 #include <string>
 
 #include "mount/files/history_keeper.h"
+#include "protocol/outage.h"
 
 namespace wick::mount {
 
@@ -25,6 +26,8 @@ class Failures {
   void note_saved(const Inode& inode) { unsaved_.erase(inode.entry.serial); }
   // Fails the job for a cause that has spoiled no draft yet.
   void note(const Error& cause);
+  // For a call that was refused for want of servers. Its program may have taken that for an answer.
+  void note_outage(const std::string& path, const Error& cause);
   // For a file that a death has made wait for the job's outcome, which the report mentions.
   void note_held(Inode& inode);
   // For a change that a job was told had been made. Nothing that the job did afterwards may be seen, so its
@@ -32,6 +35,7 @@ class Failures {
   void lose_change(const Error& cause);
 
   const std::optional<Error>& first() const { return first_; }
+  bool met_outage() const { return met_outage_ || (first_ && is_outage(*first_)); }
   // Asked for each piece of a job's output, once the changes before it have ended.
   bool lets_output_pass();
   // As in `HistoryKeeper`.
@@ -47,6 +51,7 @@ class Failures {
   Client client_;
   HistoryKeeper history_;
   bool for_job_;
+  bool met_outage_ = false;
   std::optional<Error> first_;
   std::vector<InodeRef> held_;           // The first few.
   std::map<uint64_t, Unsaved> unsaved_;  // By serial.

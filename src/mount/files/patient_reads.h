@@ -1,7 +1,8 @@
 // Runs the calls that only read. Linux queues processes behind each other's lookups, so once one has waited
-// in vain for the servers, the following ones give up sooner.
+// in vain for the servers, the following ones give up sooner. A job's never do.
 #pragma once
 
+#include "protocol/for_ever.h"
 #include "protocol/outage.h"
 #include "wick/session.h"
 
@@ -16,7 +17,8 @@ class PatientReads {
   auto operator()(Call call) {
     Loop& loop = client_.session.loop();
     Client reader = client_;
-    if (loop.now() < impatient_until_) reader.timeout = std::min(reader.timeout, kShortTimeout);
+    if (loop.now() < impatient_until_ && reader.timeout != kForEver)
+      reader.timeout = std::min(reader.timeout, kShortTimeout);
     auto result = call(reader);
     if (!result && is_silence(result.error())) impatient_until_ = loop.now() + kShortTimeout;
     return result;

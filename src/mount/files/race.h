@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "protocol/for_ever.h"
 #include "protocol/retry.h"
 #include "wick/session.h"
 
@@ -51,7 +52,7 @@ class Race {
     if (now > changed_ + timeout_ || now > began_ + kMostTimeouts * timeout_)
       return fail(Code::timeout, "other machines kept changing it");
     // Those that have waited longest try most often, or newcomers would keep beating them.
-    const Duration range = now > began_ + timeout_ ? kLongestPause / 20 : backoff_.next();
+    const Duration range = now > began_ + never_for_ever(timeout_) ? kLongestPause / 20 : backoff_.next();
     // The pause is random over its whole range, so that racing writers do not collide again.
     loop_.sleep_for(Duration(loop_.random_below(range.count())));
     return {};

@@ -97,6 +97,8 @@ void start_even_if_fenced(fuse_req_t raw, Operation&& operation, Arguments... ar
     const Result<void> outcome = operation(tree, *request, arguments...);
     if (!outcome) request->refuse(outcome.error());
     request->answer();
+    if (request->outage() && !tree.inputs.is_lister(request->thread()))
+      tree.drafts.failures().note_outage(path_in(arguments...), *request->outage());
     const Instant now = tree.loop.now();
     if (tree.processes.for_job() && wait && now >= began + Waits::kLeast &&
         !tree.inputs.is_lister(request->thread()))

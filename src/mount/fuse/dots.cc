@@ -5,6 +5,7 @@
 
 #include "client/leases/leases.h"
 #include "client/names/cached_directories.h"
+#include "mount/files/patience.h"
 #include "mount/fuse/callers.h"
 #include "mount/fuse/detached.h"
 #include "mount/fuse/proc_folder.h"
@@ -73,7 +74,7 @@ Result<bool> holds(Tree& tree, const Step& step) {
 
 // Whether its call has a relative path with dots. False if Linux does not show that.
 bool climbs(Tree& tree, pid_t thread) {
-  const std::optional<SystemCall> call = call_of(tree.processes, thread, tree.client.deadline());
+  const std::optional<SystemCall> call = call_of(tree.processes, thread, local_deadline(tree.client));
   if (!call) return false;
   const auto found = std::make_shared<bool>();
   const auto look = [=, arguments = call->arguments, proc = tree.processes.folder()] {
@@ -82,7 +83,7 @@ bool climbs(Tree& tree, pid_t thread) {
       return !path.starts_with('/') && fmt::format("/{}/", path).contains("/../");
     });
   };
-  return run_detached(tree.loop, tree.client.deadline(), look) && *found;
+  return run_detached(tree.loop, local_deadline(tree.client), look) && *found;
 }
 
 }  // namespace

@@ -100,7 +100,14 @@ Result<void> Request::refuse(int error_number) {
   return {};
 }
 
-void Request::refuse(const Error& error) { std::ignore = refuse(error_number(error.code)); }
+void Request::refuse(const Error& error) {
+  note_cause(error);
+  std::ignore = refuse(error_number(error.code));
+}
+
+void Request::note_cause(const Error& error) {
+  if (!is_answered() && (is_outage(error) || error.code == Code::corrupt)) outage_ = error;
+}
 
 bool Request::until_interrupted(const std::function<void()>& wait) {
   bool done = false;

@@ -49,6 +49,10 @@ class Request final : public Call {
 
   Result<void> refuse(int error_number) override;
   void refuse(const Error& error);
+  // For a refusal by number that is about to be made.
+  void note_cause(const Error& error);
+  // Why it was refused, if its program was given an error because no server answered, or had sound bytes.
+  const std::optional<Error>& outage() const { return outage_; }
 
  private:
   void on_interrupt();
@@ -59,6 +63,7 @@ class Request final : public Call {
   pid_t thread_;
   uid_t user_;
   bool interruptible_ = true;
+  std::optional<Error> outage_;
   std::optional<Timer> signal_check_;
   Signal interrupted_{loop_};
 };

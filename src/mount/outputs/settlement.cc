@@ -27,7 +27,7 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   const bool in_doubt =
       tree_.processes.for_job() && !tree_.client.login.fence &&
       (!tree_.open_changes.settle() || (!saved && saved.error().code == Code::outcome_unknown));
-  return {std::move(saved), failures_.report(), tree_.waits.report(), in_doubt};
+  return {std::move(saved), failures_.report(), tree_.waits.report(), in_doubt, failures_.met_outage()};
 }
 
 Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict) {
@@ -102,8 +102,6 @@ Result<void> Settlement::publish_held() {
   const std::vector<InodeRef> inodes = tree_.drafts.held_files();
   const DatabaseLocks locks = WICK_TRY(keep_databases_idle(tree_, inodes));
   WICK_TRY(tree_.first_looks.bind(inodes));
-  // This commit decides whether the task has succeeded, so its answer is worth a long wait.
-  if (!inodes.empty()) tree_.client.timeout = kPatienceWithOutputs;
   for (const InodeRef& inode : inodes) {
     const Place place = {inode->parent, inode->entry.name};
     if (tree_.outputs.hides_directory(place)) {

@@ -111,7 +111,10 @@ Result<proto::FileDescription> FileObjects::create(Call& call, const proto::Uplo
 Result<proto::KeptFile> FileObjects::keep(Call& call, const proto::Nothing& /*request*/) {
   proto::CatalogueCommand command;
   *command.mutable_keep() = subject_of(call);
-  WICK_TRY(commit_to_catalogue(group_, command));
+  // A repeat need not wait for the disks again.
+  if (const proto::FileRecord record = WICK_TRY(record_of(call.object()));
+      !record.bare() || record.orphaned_at() != 0)
+    WICK_TRY(commit_to_catalogue(group_, command));
   proto::KeptFile kept;
   kept.set_generation(call.generation);
   return kept;

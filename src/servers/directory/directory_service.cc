@@ -454,7 +454,7 @@ Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const prot
   *command.mutable_raise_fences()->mutable_fences() = request.fences();
   WICK_TRY(names_.commit_fence(std::move(command)));
   // Whoever hears of the failure must find the files back. Full disks must not hold that news up, though.
-  const Result<void> put = put_moved_files_back(names_);
+  const Result<void> put = put_moved_files_back(names_, &request);
   if (!put && put.error().code != Code::no_space) return fail(put.error());
   if (!put) names_.want_sweep();
   return proto::Nothing();

@@ -213,10 +213,17 @@ void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step
   }
 }
 
-Result<void> put_moved_files_back(NameGroup& names) {
+Result<void> put_moved_files_back(NameGroup& names, const proto::Fences* only) {
+  const auto is_anothers = [&](const auto& move) {
+    const proto::Fence& mover = move.second.fence();
+    return only != nullptr && std::ranges::none_of(only->fences(), [&](const proto::Fence& fence) {
+             return fence.processor() == mover.processor() && fence.slot() == mover.slot();
+           });
+  };
   Result<void> outcome;
   for (std::string from(key::kMovedFiles); !from.empty(); names.loop().yield()) {
-    const Moves due = WICK_TRY(next_moves(names, from, /*fenced=*/true));
+    Moves due = WICK_TRY(next_moves(names, from, /*fenced=*/true));
+    std::erase_if(due, is_anothers);
     WICK_TRY(parallel_for(names.loop(), due.size(), kFilesAtOnce, [&](size_t index) -> Result<void> {
       Result<void> put = put_back(names, due[index].first, due[index].second);
       if (put || put.error().code != Code::no_space) return put;

@@ -21,7 +21,8 @@ void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step
                   bool commit);
 
 // Puts back the files that fenced attempts have moved. Blocks. With `no_space`, some must wait for room.
-Result<void> put_moved_files_back(NameGroup& names);
+// With `only`, it leaves those of other slots than these fences'.
+Result<void> put_moved_files_back(NameGroup& names, const proto::Fences* only = nullptr);
 // A leader's duty. If a recovery has made the run group forget attempts, nobody else would fence them.
 void fence_forgotten_movers(NameGroup& names);
 

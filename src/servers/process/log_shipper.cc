@@ -17,9 +17,7 @@ constexpr std::array kStreams = {Stream::out, Stream::err};
 }  // namespace
 
 Result<std::shared_ptr<void>> save_log_as_file(const Client& client, std::string_view text, proto::Log& log) {
-  Client hurried = client;
-  hurried.timeout = kSaveTimeout;
-  Files files(hurried);
+  Files files(client);
   const std::unique_ptr<Draft> draft = files.draft();
   WICK_TRY(draft->write(0, text));
   Upload upload = WICK_TRY(draft->upload());
@@ -97,14 +95,15 @@ std::vector<LogShipper::Batch> LogShipper::due_batches() const {
 Result<void> LogShipper::cut_piece(Source& source) {
   proto::LogPiece piece;
   piece.set_epoch(source.epoch);
+  Client hurried = source.process->client();
+  hurried.timeout = kSaveTimeout;
   for (const Stream stream : kStreams) {
     const auto index = static_cast<size_t>(stream);
     const std::string text = source.process->log(stream).text().substr(source.saved.at(index));
     proto::Log& log = stream == Stream::out ? *piece.mutable_out() : *piece.mutable_err();
     log.set_size(source.saved.at(index) + text.size());
     log.set_text(text.substr(text.size() - std::min(text.size(), kInlineLog)));
-    if (text.size() > kInlineLog)
-      source.holds.at(index) = WICK_TRY(save_log_as_file(source.process->client(), text, log));
+    if (text.size() > kInlineLog) source.holds.at(index) = WICK_TRY(save_log_as_file(hurried, text, log));
   }
   source.unacknowledged = std::move(piece);
   return {};

@@ -2,6 +2,7 @@
 
 #include "client/connect/channels.h"
 #include "client/locate/locator.h"
+#include "protocol/for_ever.h"
 #include "protocol/outage.h"
 #include "protocol/points.h"
 #include "protocol/retry.h"
@@ -19,7 +20,9 @@ constexpr Duration kLeavingTimeout = 1s;
 // A processor that is told to stop lets its services finish their calls for this long.
 constexpr Duration kTimeForCalls = 3s;
 constexpr Duration kPreparedLife = 1s;
+// For the log of an attempt that has been killed, while the run service answers.
 constexpr Duration kPatienceWithLogs = 15s;
+constexpr int kMostSavesOfALog = 4;
 // The leader has been silent for about twice this long already.
 constexpr Duration kPatienceWithLeader = 400ms;
 
@@ -136,7 +139,7 @@ Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
 
 void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units,
                         std::optional<Instant> units_end) {
-  Assignment& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
+  Assignment& attempt = attempts_[fence.epoch()] = {fence, std::move(process), loop_.now()};
   attempt.holds_units = holds_units;
   // A log that cannot be saved fails the attempt, so that must be known while its outputs are still the old
   // ones.
@@ -150,6 +153,8 @@ void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> proc
     report(attempt);
     const uint64_t epoch = attempt.fence.epoch();
     objects_.forget(epoch);
+    attempt.given_up = true;  // Pulses need name it no more.
+    attempt.process->wait_until_settled();
     attempts_.erase(epoch);
   });
 }
@@ -201,36 +206,53 @@ void PoolMember::report(Assignment& attempt) {
   proto::Finished finished;
   *finished.mutable_boot() = boot_;
   *finished.mutable_fence() = attempt.fence;
-  Ending& ending = *finished.mutable_ending() = *attempt.process->ending();
-  std::ignore = save_long_logs(attempt);
-  for (const auto& [stream, saved] : attempt.saved_logs)
-    *(stream == Stream::out ? ending.mutable_out() : ending.mutable_err()) = saved.summary;
-  const auto send = [&]() -> Result<proto::Nothing> {
+  Ending ending = *attempt.process->ending();
+  if (last_failed_pulse_ > attempt.began || ending.reason().starts_with(kUnitsLapsed))
+    ending.set_met_outage(true);
+  const auto send = [&]() -> Result<proto::MissingLogs> {
     if (attempt.given_up) return {};
     const Via via = WICK_TRY(to_run_service(loop_.now() + kCallTimeout));
     return proto::PoolStub(session_.kernel()).report(pool_pass_, finished, via);
   };
-  std::ignore = retry({loop_, kRetryPause}, send, [this](const Error&) {
-    ++loop_.counter("process_report_retries_total");
-    return true;
-  });
+  // The servers erase a log's file if an outage keeps both its holds and this report from them.
+  for (int saves = 1;; ++saves) {
+    std::ignore = save_long_logs(attempt);
+    Ending& sent = *finished.mutable_ending() = ending;
+    for (const auto& [stream, saved] : attempt.saved_logs)
+      *(stream == Stream::out ? sent.mutable_out() : sent.mutable_err()) = saved.summary;
+    finished.set_can_save_again(saves < kMostSavesOfALog);
+    const proto::MissingLogs missing = *retry({loop_, kRetryPause}, send, [this](const Error&) {
+      ++loop_.counter("process_report_retries_total");
+      return true;
+    });
+    if (!missing.out() && !missing.err()) return;
+    if (missing.out()) attempt.saved_logs.erase(Stream::out);
+    if (missing.err()) attempt.saved_logs.erase(Stream::err);
+  }
 }
 
-// If the log cannot be saved, the summary keeps its end. The save is retried while the run service is also
-// out of reach, since the report must wait anyway.
+// It waits for the servers as the attempt's other files do. If the log cannot be saved, the summary keeps its
+// end.
 Result<void> PoolMember::save_long_logs(Assignment& attempt) {
   Result<void> outcome;
+  Client patient = attempt.process->client();
+  patient.timeout = kForEver;
   for (const Stream stream : {Stream::out, Stream::err}) {
     const OutputLog& log = attempt.process->log(stream);
     if (log.text().size() <= kInlineLog || attempt.saved_logs.contains(stream)) continue;
     proto::Log summary = log.summary();
+    Result<std::shared_ptr<void>> hold = fail(Code::timeout, "no server answered in time");
+    Threads saving(loop_);
+    saving.spawn([&] {
+      hold = retry({loop_, kRetryPause}, [&] { return save_log_as_file(patient, log.text(), summary); });
+    });
     const Instant began = loop_.now();
-    const auto save = [&] { return save_log_as_file(attempt.process->client(), log.text(), summary); };
-    const auto is_worth_waiting = [&](const Error& error) {
-      return is_outage(error) && !attempt.given_up &&
-             loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs;
+    const auto is_worth_waiting = [&] {
+      return !attempt.given_up && (!attempt.process->is_out_of_patience() ||
+                                   loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs);
     };
-    if (Result<std::shared_ptr<void>> hold = retry({loop_, kRetryPause}, save, is_worth_waiting)) {
+    while (!saving.join(loop_.now() + kRetryPause) && is_worth_waiting()) continue;
+    if (hold) {
       attempt.saved_logs[stream] = {std::move(summary), std::move(*hold)};
     } else {
       outcome = fail(hold.error().code, "what it printed could not be saved: " + hold.error().message);
@@ -246,18 +268,37 @@ Result<void> PoolMember::send_pieces(proto::LogPieces pieces) {
   return {};
 }
 
-// It goes on calling a silent leader, since without tasks nothing else would show that the link is back.
+bool PoolMember::reaches(GroupId group, Instant deadline) {
+  const auto call = [&]() -> Result<Message> {
+    const Port port = WICK_TRY(session_.locator().group_port(group, deadline));
+    return session_.kernel().trans({.port = port}, kWitnessOperation, {}, {deadline, Resend::harmless});
+  };
+  const Result<Message> reply = call();
+  return reply || !is_silence(reply.error());
+}
+
+bool PoolMember::reaches_promptly(uint32_t group) {
+  return group < kMostGroups && reaches(static_cast<GroupId>(group), loop_.now() + kPatienceWithLeader / 2);
+}
+
+// It goes on calling a silent leader, since without tasks nothing else would show that the link is back. The
+// calls overlap, so that a late answer counts.
 void PoolMember::watch_leaders() {
-  for (Locator& locator = session_.locator();;) {
+  for (Locator& locator = session_.locator();; cut_off_from_.reset()) {
     const GroupId group = locator.await_silent_leader();
-    const auto call = [&](Instant deadline) -> Result<Message> {
-      const Port port = WICK_TRY(locator.group_port(group, deadline));
-      return session_.kernel().trans({.port = port}, kWitnessOperation, {}, {deadline, Resend::harmless});
+    bool is_heard = false;
+    Signal heard(loop_);
+    const auto call = [&] {
+      if (!reaches(group, loop_.now() + kCallTimeout)) return;
+      is_heard = true;
+      heard.notify_all();
     };
-    do {
-      const Result<Message> reply = call(loop_.now() + kPatienceWithLeader);
-      cut_off_ = !reply && is_silence(reply.error()) && locator.has_silent_leader(group);
-    } while (cut_off_);
+    for (Threads calls(loop_);; cut_off_from_ = group) {
+      calls.spawn(call);
+      if (heard.wait_for([&] { return is_heard; }, loop_.now() + kPatienceWithLeader) ||
+          !locator.has_silent_leader(group))
+        break;
+    }
   }
 }
 
@@ -284,7 +325,7 @@ Result<void> PoolMember::pulse(Instant deadline) {
   proto::Heartbeat heartbeat;
   *heartbeat.mutable_boot() = boot_;
   heartbeat.set_leaving(leaving_);
-  heartbeat.set_cut_off(cut_off_);
+  heartbeat.set_cut_off(cut_off_from_.has_value());
   heartbeat.set_highest_epoch(highest_epoch_);
   for (const auto& [epoch, attempt] : attempts_) {
     if (!attempt.given_up || !attempt.process->ending()) *heartbeat.add_running() = attempt.fence;

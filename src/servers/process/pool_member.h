@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/cluster.h"
 #include "protocol/process.wick.h"
 #include "servers/process/fenced_spawns.h"
 #include "servers/process/log_shipper.h"
@@ -30,7 +31,9 @@ class PoolMember {
   uint64_t highest_epoch() const { return std::max(highest_epoch_, spawns_.highest_epoch()); }
   FencedSpawns& spawns() { return spawns_; }
   bool leaving() const { return leaving_; }
-  bool cut_off() const { return cut_off_; }
+  std::optional<GroupId> cut_off_from() const { return cut_off_from_; }
+  // Whether the group's leader answers far sooner than one that counts as out of reach. Blocks.
+  bool reaches_promptly(uint32_t group);
   bool network_allowed() const { return network_allowed_; }
 
  private:
@@ -42,6 +45,7 @@ class PoolMember {
   struct Assignment {
     proto::Fence fence;
     std::shared_ptr<Process> process;
+    Instant began;
     bool holds_units = false;
     bool given_up = false;
     std::map<Stream, SavedLog> saved_logs = {};
@@ -70,6 +74,7 @@ class PoolMember {
 
   Result<void> send_pieces(proto::LogPieces pieces);
 
+  bool reaches(GroupId group, Instant deadline);
   void watch_leaders();
   void keep_pulsing();
   Result<void> pulse(Instant deadline);
@@ -89,7 +94,7 @@ class PoolMember {
   Instant last_answered_pulse_;  // When the last pulse that got an answer was sent.
   bool network_allowed_ = false;
   bool leaving_ = false;
-  bool cut_off_ = false;  // As in `Heartbeat`.
+  std::optional<GroupId> cut_off_from_;  // As in `Prepared`.
   FencedSpawns spawns_{session_, objects_, pool_pass_, boot_};
   LogShipper shipper_;
   Threads reporters_;

@@ -27,6 +27,8 @@ constexpr Duration kPatienceWithInput = 12 * kInputPulse;
 constexpr Duration kLookupTimeout = 2s;  // A kill is noticed only between tries.
 constexpr Duration kOwnerCheckPause = 1s;
 constexpr Duration kLookupPause = 100ms;
+constexpr std::string_view kOutputsInDoubt =
+    "it exited with 0, and its declared outputs may or may not have changed: ";
 
 }  // namespace
 
@@ -59,6 +61,10 @@ bool Process::wait(Instant deadline) {
 
 bool Process::was_given(const SegmentMemory& segment) const {
   return std::ranges::any_of(order_.segments, [&](const auto& each) { return each.get() == &segment; });
+}
+
+void Process::wait_until_settled() {
+  exited_.wait_for([this] { return sandbox_ == nullptr; });
 }
 
 void Process::wait_for_exit() {
@@ -171,6 +177,7 @@ void Process::terminate(Ending::Cause cause, std::string reason) {
   if (killed_ || terminated_) return;
   if (!running_ || order_.grace == 0s) return kill(cause, std::move(reason));
   terminated_ = make_ending(cause, std::move(reason), kKilledStatus);
+  give_up_at_ = loop_.now() + order_.grace + kPatienceWithKilled;
   if (!order_.gateway) sandbox_->terminate();
   give_up_reader();
   threads_.spawn([this] { wait_out_grace(); });
@@ -196,12 +203,15 @@ void Process::wait_out_grace() {
 }
 
 void Process::kill(Ending::Cause cause, std::string reason) {
+  if (ending_) give_up_at_ = std::min(give_up_at_, loop_.now());  // Its log may still be waiting.
   if (ending_ || killed_) return;
   if (publishes_outputs_) {
     if (!killed_late_) killed_late_ = make_ending(cause, std::move(reason), kKilledStatus);
+    give_up_at_ = std::min(give_up_at_, loop_.now() + kPatienceWithOutputs);
     return give_up_reader();
   }
   killed_ = make_ending(cause, std::move(reason), kKilledStatus);
+  give_up_at_ = std::min(give_up_at_, loop_.now() + kPatienceWithKilled);
   sandbox_->kill();
   give_up_reader();
 }
@@ -242,7 +252,8 @@ void Process::live() {
   Threads last_pass(loop_);
   last_pass.spawn([this] { await_last_pass(); });
   for (const std::shared_ptr<SegmentMemory>& segment : order_.segments) segment->trim();
-  const std::string unfinished = judge_files(ending, last_pass);
+  Threads settling(loop_);
+  const std::string unfinished = await_files(ending, last_pass, settling);
   last_pass.join();
   output_taken_.wait_for([this] { return out_.untaken() + err_.untaken() == 0; });
   if (terminated_) ending.MergeFrom(*terminated_);
@@ -254,8 +265,28 @@ void Process::live() {
   end(std::move(ending));
 
   loop_.yield();  // Yielding lets the result be sent first.
+  // What is still being saved goes into the history, or to its name, if the servers return.
+  settling.join(loop_.now() + kPatienceWithOutputs);
+  settling.cancel();
   sandbox_.reset();
   order_ = {};
+  exited_.notify_all();
+}
+
+// A mount waits for the servers for ever, but a command that has been killed must end.
+std::string Process::await_files(Ending& ending, Threads& last_pass, Threads& settling) {
+  const auto judged = std::make_shared<std::pair<Ending, std::string>>(ending, "");
+  settling.spawn([this, judged, &last_pass] { judged->second = judge_files(judged->first, last_pass); });
+  while (!settling.join(loop_.now() + kOwnerCheckPause)) {
+    if (loop_.now() < give_up_at_) continue;
+    in_doubt_ = !client_.login.fence;
+    ending.set_met_outage(true);
+    if (!publishes_outputs_) return "the servers had not answered for all that it wrote";
+    ending.MergeFrom(make_ending(Ending::LOST, std::string(kOutputsInDoubt) + "no server answered in time"));
+    return {};
+  }
+  ending = std::move(judged->first);
+  return judged->second;
 }
 
 // A directory that has been revoked can still be entered, and then only looks empty. If the servers are
@@ -361,12 +392,11 @@ std::string Process::judge_files(Ending& ending, Threads& last_pass) {
   });
   *ending.mutable_waits() = files.waits;
   in_doubt_ = files.in_doubt;
+  ending.set_met_outage(files.met_outage);
+  ending.set_published(publishes_outputs_ && files.saved);
   if (publishes_outputs_ && !files.saved && files.saved.error().code == Code::outcome_unknown) {
     // A failure would say that the old versions have stayed.
-    ending.MergeFrom(make_ending(Ending::LOST,
-                                 "it exited with 0, and its declared outputs may or may not have "
-                                 "changed: " +
-                                     files.saved.error().message));
+    ending.MergeFrom(make_ending(Ending::LOST, std::string(kOutputsInDoubt) + files.saved.error().message));
   } else if (killed_late_ && !files.saved) {
     ending.MergeFrom(*killed_late_);
   } else if (!ready) {
@@ -387,22 +417,21 @@ auto Process::patiently(Read read, Instant deadline) const {
 }
 
 Result<void> Process::check_outputs(const HeldOutputs& held, const HasLookedAt& has_looked_at) const {
-  const Instant deadline = loop_.now() + kPatienceWithOutputs;
   return parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) -> Result<void> {
     const std::string& path = order_.outputs[i];
     const auto missing = [&](std::string_view why) {
       return fail(Code::not_found, fmt::format("its output {} {}", quoted_name(normal_path(path)), why));
     };
-    const Result<FollowedPath> found = follow(path, held, deadline);
+    const Result<FollowedPath> found = follow(path, held, kNever);
     if (!found) return missing("could not be checked: " + found.error().message);
     if (!found->entry) return missing(held.contains(found->path) ? "was removed" : "was not written");
     if (found->entry->kind != EntryKind::file) return missing("is not a file");
     if (found->entry->size == 0) return missing("is empty");
     if (found->entry->version == 0) return {};
-    Result<bool> outdated = is_outdated(found->path, deadline);
+    Result<bool> outdated = is_outdated(found->path);
     // The failed attempt may have replaced a symlink instead of writing through it.
     for (const std::string& link : found->last_links) {
-      if (outdated && !*outdated && !held.contains(link)) outdated = is_outdated(link, deadline);
+      if (outdated && !*outdated && !held.contains(link)) outdated = is_outdated(link);
     }
     if (!outdated) return missing("could not be checked: " + outdated.error().message);
     if (*outdated) return missing(kOutdated);
@@ -418,7 +447,7 @@ Result<void> Process::check_outputs(const HeldOutputs& held, const HasLookedAt& 
 }
 
 // Caches do not keep the mark.
-Result<bool> Process::is_outdated(const std::string& path, Instant deadline) const {
+Result<bool> Process::is_outdated(const std::string& path) const {
   const Client client{client_.session, client_.login, kLookupTimeout};
   const Target target = WICK_TRY(Names(client).target(path));
   proto::LookupRequest request;
@@ -427,7 +456,7 @@ Result<bool> Process::is_outdated(const std::string& path, Instant deadline) con
     const Capability directory = WICK_TRY(name_calls::resolve_parent(client, target));
     return proto::DirectoryStub(client.session.kernel()).lookup(directory, request, {client.deadline()});
   };
-  return WICK_TRY(patiently(ask, deadline)).entry().outdated();
+  return WICK_TRY(patiently(ask, kNever)).entry().outdated();
 }
 
 Result<FollowedPath> Process::follow(const std::string& path, const HeldOutputs& held,

@@ -38,6 +38,10 @@ class Process {
   bool was_given(const SegmentMemory& segment) const;
   // Blocks while its command is running. Its files may still be settling afterwards.
   void wait_for_exit();
+  // Blocks while its files are still being saved, which may outlast its end if it was killed.
+  void wait_until_settled();
+  // Whether it has been killed, and has waited long enough for the servers since.
+  bool is_out_of_patience() const { return loop_.now() >= give_up_at_; }
   const Client& client() const { return client_; }
 
   const OutputLog& log(Stream stream) const { return stream == Stream::out ? out_ : err_; }
@@ -76,11 +80,12 @@ class Process {
   void await_last_pass();
   size_t held_output() const { return out_.held() + err_.held(); }
   void pace_output(bool taken);
-  // Returns the line that names the unfinished ones.
+  // These return the line that names the unfinished ones. The first may leave the second running.
+  std::string await_files(proto::Ending& ending, Threads& last_pass, Threads& settling);
   std::string judge_files(proto::Ending& ending, Threads& last_pass);
   Result<void> check_outputs(const HeldOutputs& held, const HasLookedAt& has_looked_at) const;
   // Whether an attempt has written that output without succeeding, and may have left a stamp.
-  Result<bool> is_outdated(const std::string& path, Instant deadline) const;
+  Result<bool> is_outdated(const std::string& path) const;
   template <typename Read>
   auto patiently(Read read, Instant deadline) const;
   void check_directory();
@@ -99,6 +104,7 @@ class Process {
   OutputLog out_{order_.whole_output};
   OutputLog err_{order_.whole_output};
   Instant input_heard_ = born_;
+  Instant give_up_at_ = kNever;
   std::optional<uint64_t> era_;
   uint64_t input_taken_ = 0;
   uint64_t turns_ = 0;

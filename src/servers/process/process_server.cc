@@ -120,7 +120,9 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     }
     proto::Prepared prepared;
     prepared.set_highest_epoch(pool_.highest_epoch());
-    prepared.set_cut_off(pool_.cut_off());
+    if (launch.has_tries_group()) prepared.set_missed_group(!pool_.reaches_promptly(launch.tries_group()));
+    prepared.set_cut_off(pool_.cut_off_from().has_value());
+    if (const std::optional<GroupId> group = pool_.cut_off_from()) prepared.set_cut_off_from(*group);
     return prepared;
   }
 

@@ -20,6 +20,9 @@ enum class Stream : uint8_t { out, err };
 // Must not block.
 using OutputSink = std::function<void(Stream, std::string_view)>;
 
+// A killed command's last saves are waited for this long, since their servers may never return.
+inline constexpr Duration kPatienceWithKilled = 30s;
+
 // One command and all its descendants. Destroying it kills them.
 class Sandbox {
  public:

@@ -24,6 +24,12 @@ constexpr std::string_view kLostToRecovery =
     "the servers went back to old data while the command ran, once or not at all";
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
+constexpr Duration kPatienceWithBatch = 250ms;
+constexpr size_t kMostBatches = 64;
+constexpr size_t kPartsOfABatch = 16;
+// It grows, since the disks may only be slow.
+constexpr Duration kFirstPatienceWithFences = 5s;
+constexpr Duration kMostPatienceWithFences = 20s;
 constexpr int kMostPlacedAtOnce = 128;
 // A new leader repeats the orders of the attempts that it inherits, at this pace.
 constexpr size_t kOrdersRepeatedAtOnce = 32;
@@ -158,6 +164,7 @@ void Attempts::renew_units(Placement& attempt) {
   attempt.units_end = loop_.now() + kServiceUnitsLease;
   if (attempt.record.renews_units()) return;
   attempt.record.set_renews_units(true);
+  attempt.renews_units_from = journal_.staged_command();
   journal_.put(key(Table::placement, attempt.epoch()), attempt.record);
 }
 
@@ -522,33 +529,47 @@ void Attempts::wait_until_recorded(const Placement& attempt) {
   fenced_.wait_for([&] { return attempt.stage == Stage::gone || journal_.closed(); });
 }
 
+// A batch that is slow holds the next one up only briefly.
 void Attempts::fence_ended() {
+  Threads batches(loop_);
   while (fence_needed_.wait_for([&] { return !to_fence_.empty(); })) {
     // The endings are committed first, so that a later leader will also give these attempts up.
     if (!journal_.flush()) return;
-    const std::vector<std::shared_ptr<Placement>> batch = std::exchange(to_fence_, {});
+    batches.spawn([this, &batches, batch = std::exchange(to_fence_, {})] { fence(batch, batches); });
+    while (!batches.join(loop_.now() + kPatienceWithBatch) && batches.size() >= kMostBatches) continue;
+  }
+}
+
+// A batch that fails is split, since one attempt's files may be what cannot be put back.
+void Attempts::fence(std::vector<std::shared_ptr<Placement>> batch, Threads& batches) {
+  for (Duration patience = kFirstPatienceWithFences;;
+       patience = std::min(2 * patience, kMostPatienceWithFences)) {
     std::vector<Fence> fences;
     fences.reserve(batch.size());
-    for (const std::shared_ptr<Placement>& attempt : batch) {
-      fences.push_back(
-          {attempt->record.fence().processor(), attempt->record.fence().slot(), attempt->epoch() + 1});
+    for (const std::shared_ptr<Placement>& attempt : batch)
+      fences.push_back({attempt->processor(), attempt->record.fence().slot(), attempt->epoch() + 1});
+    if (raise_fences(context_.session, context_.keys.server_pass(), fences, loop_.now() + patience)) break;
+    const size_t part = (batch.size() + kPartsOfABatch - 1) / kPartsOfABatch;
+    while (batch.size() > part && batches.size() < kMostBatches / 2) {
+      batches.spawn(
+          [this, &batches, rest = std::vector(batch.end() - static_cast<ptrdiff_t>(part), batch.end())] {
+            fence(rest, batches);
+          });
+      batch.resize(batch.size() - part);
     }
-    const auto raise = [&] {
-      return raise_fences(context_.session, context_.keys.server_pass(), fences, loop_.now() + 5s);
-    };
-    std::ignore = retry({loop_, kPauseAfterFailure}, raise, any_error);
-    loop_.counter("run_attempts_fenced_total") += std::ssize(batch);
-    for (const std::shared_ptr<Placement>& attempt : batch) {
-      if (leaves_calls_in_doubt(attempt->ending()) && loop_.now() < attempt->lease_ends)
-        loop_.sleep_until(attempt->lease_ends);
-      while (attempt->ending().cause() == Ending::LOST && loop_.now() < attempt->units_end)
-        loop_.sleep_until(std::min(attempt->units_end, loop_.now() + kPauseAfterFailure));
-      if (!journal_.pace()) return;
-      record(*attempt);
-    }
-    fenced_.notify_all();
-    std::ignore = journal_.flush();
+    loop_.sleep_for(kPauseAfterFailure);
   }
+  loop_.counter("run_attempts_fenced_total") += std::ssize(batch);
+  for (const std::shared_ptr<Placement>& attempt : batch) {
+    if (leaves_calls_in_doubt(attempt->ending()) && loop_.now() < attempt->lease_ends)
+      loop_.sleep_until(attempt->lease_ends);
+    while (attempt->ending().cause() == Ending::LOST && loop_.now() < attempt->units_end)
+      loop_.sleep_until(std::min(attempt->units_end, loop_.now() + kPauseAfterFailure));
+    if (!journal_.pace()) return;
+    record(*attempt);
+  }
+  fenced_.notify_all();
+  std::ignore = journal_.flush();
 }
 
 void Attempts::record(Placement& attempt) {

@@ -81,6 +81,7 @@ class Attempts {
   void deliver_large(Placement& attempt, const Send& send, Semaphore::Held place);
   void send_stop(const std::shared_ptr<Placement>& attempt);
   void fence_ended();
+  void fence(std::vector<std::shared_ptr<Placement>> batch, Threads& batches);
   void record(Placement& attempt);
 
   ServerContext& context_;

@@ -37,8 +37,9 @@ void Blame::count_failure(Job& job, uint32_t task, Processor& processor, const E
   for (Job::Failure& earlier : failures) {
     if (ran && earlier.cause == Ending::NOT_STARTED) settle(job, earlier);
   }
-  failures.push_back({processor.id(), processor.succeeded, cause, cause == Ending::LOST});
-  if (cause == Ending::LOST) return;
+  const bool is_blameless = cause == Ending::LOST || ending.met_outage();
+  failures.push_back({processor.id(), processor.succeeded, cause, is_blameless});
+  if (is_blameless) return;
   ++processor.failed;
   ++processor.failures_in_a_row;
   if (cause == Ending::NOT_STARTED && ending.no_sandbox()) settle(job, failures.back());

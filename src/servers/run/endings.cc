@@ -21,7 +21,10 @@ bool has_succeeded(const Ending& ending) { return ending.cause() == Ending::EXIT
 Progress judge_service(const Placement& attempt, Instant now) {
   Job& job = *attempt.job;
   TaskTable::Task task = job.tasks[attempt.task()];
-  const bool quick = attempt.ending().cause() != Ending::LOST && now < attempt.since + kSoundRun;
+  // Its processor knows its age, which a new leader does not.
+  const Ending& ending = attempt.ending();
+  const bool quick = ending.cause() != Ending::LOST && !ending.met_outage() &&
+                     ending.exited_us() < uint64_t{kSoundRun / 1us};
   if (quick && task.retries == kMostQuickEnds) return proto::FAILED;
   if (quick) job.not_before = now + kFirstPause * (1 << std::min<int>(task.retries, kMostDoublings));
   task.retries = quick ? task.retries + 1 : 0;

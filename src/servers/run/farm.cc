@@ -184,7 +184,6 @@ Result<std::shared_ptr<Farm>> Reign::farm() {
   changed_.wait_for([&] { return ready() || !group_.leading(); }, context_.loop().now() + 1s);
   if (!group_.leading()) return not_leading();
   if (!ready()) return fail(Code::busy, "the run service is loading its queue");
-  farm_->membership.note_contact();
   return farm_;
 }
 

@@ -222,6 +222,7 @@ Result<proto::Nothing> JobService::end_removed(Call& call, const proto::Nothing&
 
 Result<proto::Nothing> JobService::require_vacancy(Call& /*call*/, const proto::Newcomer& newcomer) {
   const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+  farm->membership.note_contact({.ip = newcomer.ip()});
   WICK_TRY(farm->membership.require_vacancy(newcomer));
   return once_committed(*farm, proto::Nothing{});
 }
@@ -237,6 +238,7 @@ Result<proto::AttemptFences> JobService::find_unknown(Call& /*call*/, const prot
 
 Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& request) {
   const auto [farm, job] = WICK_TRY(subject(call));
+  if (request.wait_ms() != 0) farm->membership.note_contact(call.from);
   const auto revoked = [&] { return job->record.generation() != call.generation; };
   const auto has_news = [&] {
     return job->finished() || revoked() || (request.seen() != 0 && request.seen() != job->version);
@@ -261,6 +263,7 @@ Result<proto::TaskPage> JobService::list_running(Call& call, const proto::Nothin
 
 Result<proto::EndState> JobService::await_end(Call& call, const proto::Patience& patience) {
   const auto [farm, job] = WICK_TRY(subject(call));
+  farm->membership.note_contact(call.from);
   farm->jobs.wait_if_room(
       *job, [&] { return job->finished(); },
       context_.loop().now() + std::min<Duration>(patience.wait_ms() * 1ms, kLongestWait));

@@ -7,7 +7,8 @@
 namespace wick::run {
 namespace {
 
-constexpr Duration kKeepTimeout = 2s;
+// A repeat of a report waits for the first, and that of a call finds the file kept.
+constexpr Duration kKeepTimeout = 30s;
 constexpr Duration kDestroyTimeout = 10s;
 constexpr size_t kPiecesPerPage = 64;
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/leases/passes.h"
+#include "client/locate/locator.h"
 #include "protocol/locate.wick.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
@@ -59,8 +60,10 @@ void Membership::start() {
     for (const Group& group = context_.replicas.group(kRunGroup);; context_.loop().sleep_for(kTick)) {
       if (!group.leading()) continue;
       isolation_ += kTick;
+      servers_isolation_ += kTick;
+      const bool servers_are_cut_off = are_servers_cut_off();
       early_probes_ = 0;
-      for (auto& [id, processor] : pool_.all()) tick(processor);
+      for (auto& [id, processor] : pool_.all()) tick(processor, servers_are_cut_off);
       limits_.expire();
       attempts_.dispatch();  // A retry may have run out of patience, or a service waited long enough.
       attempts_.preempt();
@@ -69,14 +72,40 @@ void Membership::start() {
   });
 }
 
-void Membership::tick(Processor& processor) {
+bool Membership::is_beside_a_server(Address address) const {
+  const auto map = context_.session.locator().known();
+  return map && std::ranges::any_of(map->servers(), [&](const proto::ServerRecord& server) {
+           return server.state() != proto::ServerRecord::GONE &&
+                  Address::unpack(server.address()).ip == address.ip;
+         });
+}
+
+void Membership::note_contact(Address from) {
+  isolation_ = {};
+  if (servers_isolation_ > 0s && !is_beside_a_server(from)) servers_isolation_ = {};
+}
+
+// Trouble that every other machine has is no one machine's fault.
+bool Membership::are_servers_cut_off() const {
+  if (servers_isolation_ <= kIsolatedAfter) return false;
+  std::set<uint32_t> unheard;
+  for (const auto& [id, processor] : pool_.all()) {
+    const Address address = Address::unpack(processor.record.address());
+    if (!processor.record.down() && !is_beside_a_server(address)) unheard.insert(address.ip);
+    if (unheard.size() > 1) return true;
+  }
+  return false;
+}
+
+void Membership::tick(Processor& processor, bool servers_are_cut_off) {
   if (processor.record.down()) return;
   if (processor.aside_for > 0s) {
     processor.aside_for -= kTick;
     if (processor.aside_for <= 0s) take_back(processor);
   }
   processor.silence += kTick;
-  if (isolation_ > kIsolatedAfter)
+  if (isolation_ > kIsolatedAfter ||
+      (servers_are_cut_off && !is_beside_a_server(Address::unpack(processor.record.address()))))
     processor.silence = std::min(processor.silence, kGivenUpAfter - kLastChance);
   if (processor.silence > kGivenUpAfter) return give_up(processor, "went silent");
   if (processor.silence > kOverdue) {

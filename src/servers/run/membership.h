@@ -1,6 +1,7 @@
 // Who is in the pool. Silence is counted in ticks of a thread that runs only while this server leads, so
 // nobody is given up for time in which their judge was paused or had no majority. The last seconds count only
-// while someone else can be heard: a judge that hears nobody may be the one that is cut off.
+// while someone else can be heard: a judge that hears nobody may be the one that is cut off. If several other
+// machines are silent, a caller on a server's own machine does not show that it is not.
 #pragma once
 
 #include "servers/run/spawned_fences.h"
@@ -15,8 +16,9 @@ class Membership {
   void start();
   void close() { threads_.cancel(); }
 
-  // For any call, from a processor or a client.
-  void note_contact() { isolation_ = {}; }
+  // For a call from a processor or a newcomer, or from a client that awaits a job's end. Looking changes
+  // nothing.
+  void note_contact(Address from);
   // Notes a sign of life, and takes a new boot into the pool. `denied` for one that has been replaced, or
   // whose name is another's. May block, before it changes anything.
   Result<Processor*> hear(const proto::Boot& boot, const Capability& pool_pass, Address from);
@@ -38,7 +40,9 @@ class Membership {
   void probe(Processor& processor);
   Result<void> require_name(const std::string& name, const Capability& pool_pass);
   void end_silence(Processor& processor);
-  void tick(Processor& processor);
+  bool is_beside_a_server(Address address) const;
+  bool are_servers_cut_off() const;
+  void tick(Processor& processor, bool servers_are_cut_off);
 
   ServerContext& context_;
   Journal& journal_;
@@ -47,6 +51,7 @@ class Membership {
   Attempts& attempts_;
   SpawnedFences& spawned_;
   Duration isolation_ = {};
+  Duration servers_isolation_ = {};  // Since a machine without a server was last heard.
   int early_probes_ = 0;
   std::set<uint64_t> probing_;
   Instant next_opening_{};

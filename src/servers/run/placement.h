@@ -32,8 +32,10 @@ struct Placement {
   uint64_t generation = 0;  // The generation that its processor has confirmed.
   bool lasts = false;       // It is a service that is expected to stay.
   bool may_have_pieces = false;
+  bool is_being_reported = false;       // A repeat of the report waits for the first.
   Instant lease_ends = Instant::min();  // Until then a user's service may start its calls.
   Instant units_end = Instant::min();   // If it renews its units: until then its process may run.
+  uint64_t renews_units_from = 0;       // The command that records that it does.
 
   uint64_t epoch() const { return record.fence().epoch(); }
   uint64_t processor() const { return record.fence().processor(); }

@@ -20,7 +20,9 @@ class PoolService : public proto::PoolService {
 
  private:
   Result<void> verify(Call& call) override {
-    return check_pass(context_, call.capability, ObjectKind::pool_pass, 0);
+    WICK_TRY(check_pass(context_, call.capability, ObjectKind::pool_pass, 0));
+    WICK_TRY(reign_.farm())->membership.note_contact(call.from);
+    return {};
   }
 
   Result<proto::Orders> pulse(Call& call, const proto::Heartbeat& heartbeat) override {
@@ -41,26 +43,35 @@ class PoolService : public proto::PoolService {
     return orders;
   }
 
-  Result<proto::Nothing> report(Call& /*call*/, const proto::Finished& finished) override {
+  Result<proto::MissingLogs> report(Call& /*call*/, const proto::Finished& finished) override {
     const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
     const std::shared_ptr<Placement> attempt = farm->attempts.find(finished.fence().epoch());
+    proto::MissingLogs missing;
     // Otherwise it has been recorded already, or given up with the boot that it was given to.
     if (attempt && farm->membership.is_from(*attempt, finished.boot())) {
+      if (std::exchange(attempt->is_being_reported, true)) return fail(Code::busy, "it is being recorded");
+      const Finally reported([&] { attempt->is_being_reported = false; });
       attempt->units_end = Instant::min();
       proto::Ending ending = finished.ending();
       ending.mutable_unfinished()->resize(std::min(ending.unfinished().size(), kInlineLog));
       ending.mutable_reason()->resize(std::min(ending.reason().size(), kInlineLog));
       WICK_TRY(keep_logs(context_, farm->journal, *attempt, ending));
+      if (farm->journal.closed()) return not_leading();
+      if (finished.can_save_again()) {
+        missing.set_out(is_saved(finished.ending().out()) && !is_saved(ending.out()));
+        missing.set_err(is_saved(finished.ending().err()) && !is_saved(ending.err()));
+      }
+      if (missing.out() || missing.err()) return missing;
       if (ending.cause() == proto::Ending::EXITED && !(is_saved(ending.out()) && is_saved(ending.err()))) {
-        ending.set_cause(proto::Ending::NOT_SAVED);
+        // A failure would say that the old versions of its outputs have stayed.
+        if (!ending.published()) ending.set_cause(proto::Ending::NOT_SAVED);
         ending.set_reason("what it printed could not be saved; see `wick status` for full or silent servers");
       }
-      if (farm->journal.closed()) return not_leading();
       farm->attempts.end(attempt, std::move(ending));
       farm->attempts.wait_until_recorded(*attempt);
     }
     WICK_TRY(farm->journal.sync());
-    return proto::Nothing{};
+    return missing;
   }
 
   Result<proto::Nothing> renew_units(Call& /*call*/, const proto::UnitsHolder& holder) override {
@@ -68,7 +79,8 @@ class PoolService : public proto::PoolService {
     const std::shared_ptr<Placement> attempt = farm->attempts.find(holder.fence().epoch());
     const bool runs = attempt && !attempt->has_ended() && farm->membership.is_from(*attempt, holder.boot());
     if (runs) farm->attempts.renew_units(*attempt);
-    WICK_TRY(farm->journal.sync());
+    // A renewal rests on the leader's lease, so it need not wait for the disks to take others' commits.
+    if (!runs || !farm->journal.has_committed(attempt->renews_units_from)) WICK_TRY(farm->journal.sync());
     if (!runs) return fail(Code::fenced, "the attempt has been given up");
     return proto::Nothing{};
   }

@@ -209,7 +209,19 @@ bool Scheduler::lacks_units(const Job& job, std::set<std::string_view>& awaited)
       awaited.insert(lacking->name());
     return true;
   }
-  return std::ranges::any_of(uses, [&](const proto::LimitUse& use) { return awaited.contains(use.name()); });
+  return std::ranges::any_of(uses, [&](const proto::LimitUse& use) {
+    return awaited.contains(use.name()) || (!pool_.promises().contains(job.id()) && is_promised(use));
+  });
+}
+
+// A service that is about to start again keeps its units, as it keeps its room.
+bool Scheduler::is_promised(const proto::LimitUse& wanted) const {
+  uint64_t promised = 0;
+  for (const Pool::Promise& promise : pool_.promises() | std::views::values) {
+    for (const proto::LimitUse& use : promise.job->record.uses())
+      promised += promise.job->running.empty() && use.name() == wanted.name() ? use.units() : 0;
+  }
+  return promised > 0 && limits_.at(wanted.name()).free() < promised + wanted.units();
 }
 
 std::optional<Scheduler::Choice> Scheduler::next() {

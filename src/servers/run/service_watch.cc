@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kTick = 250ms;
 constexpr int kTicksOfSilence = 6;
+// By then the others are asked, and they have as long again to answer.
+constexpr int kTicksUntilDoubt = kTicksOfSilence / 2;
+constexpr size_t kOthersAsked = 4;
 constexpr Duration kTimeToRestart = 2s;
 static_assert((kTicksOfSilence + 1) * kTick + kCacheLease + kPortLease + 1s <= 5s,
               "a service must be back within 5 s of its processor's loss, with a second to start in");
@@ -22,7 +25,7 @@ void ServiceWatch::start() {
   threads_.spawn([this] {
     for (const Group& group = context_.replicas.group(kRunGroup);; context_.loop().sleep_for(kTick)) {
       if (!group.leading()) continue;
-      std::erase_if(unanswered_, [&](const auto& each) { return pool_.at(each.first).services == 0; });
+      std::erase_if(troubles_, [&](const auto& each) { return pool_.at(each.first).services == 0; });
       end_unused_promises();
       for (auto& [id, processor] : pool_.all()) {
         if (processor.services > 0) tick(processor);
@@ -59,18 +62,55 @@ bool ServiceWatch::keep_room_elsewhere(const Placement& attempt) {
   });
 }
 
+Result<proto::Prepared> ServiceWatch::probe(uint64_t id, const proto::Launch& launch, Duration patience) {
+  const Processor& processor = pool_.at(id);
+  // A hint starts a slow handshake afresh.
+  if (troubles_[id].unanswered <= 1)
+    context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
+  return proto::ProcessStub(context_.kernel())
+      .prepare(processor.capability(kPoolObject), launch, {context_.loop().now() + patience});
+}
+
+void ServiceWatch::ask_for_life(uint64_t id) {
+  const bool others_did_better = troubles_[id].others_do_better;
+  const Result<proto::Prepared> answer = probe(id, {}, kTicksOfSilence * kTick);
+  if (!answer) return;
+  // Its next pulse would come too late.
+  if (answer->cut_off() && !std::exchange(pool_.at(id).cut_off, true)) pool_.update(pool_.at(id));
+  Trouble& trouble = troubles_[id];
+  if (!answer->cut_off() || !trouble.cut_off) trouble = {.number = ++troubles_begun_};
+  trouble.unanswered = 0;
+  trouble.cut_off = answer->cut_off();
+  if (answer->has_cut_off_from()) trouble.group = answer->cut_off_from();
+  trouble.stays_cut_off = trouble.others_do_better && others_did_better;
+}
+
+// A few are asked, since some may have gone with it.
+void ServiceWatch::ask_others(uint64_t id, const Trouble& trouble) {
+  std::vector<uint64_t> others;
+  std::ignore = pool_.any_up([&](const Processor& other) {
+    if (other.id() != id) others.push_back(other.id());
+    return false;
+  });
+  proto::Launch launch;
+  if (trouble.group) launch.set_tries_group(*trouble.group);
+  for (size_t asked = 0; asked < kOthersAsked && !others.empty(); ++asked, others.pop_back()) {
+    std::swap(others.back(), others[context_.loop().random_below(others.size())]);
+    threads_.spawn([this, id, launch, other = others.back(), number = trouble.number] {
+      const Result<proto::Prepared> answer = probe(other, launch, kTicksUntilDoubt * kTick);
+      if (answer && !answer->missed_group() && troubles_[id].number == number)
+        troubles_[id].others_do_better = true;
+    });
+  }
+}
+
 void ServiceWatch::tick(Processor& processor) {
   attempts_.note_lasting_services(processor);
-  const bool silent = ++unanswered_[processor.id()] > kTicksOfSilence || processor.cut_off;
-  context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
-  threads_.spawn([this, id = processor.id(), server = processor.capability(kPoolObject)] {
-    const Instant deadline = context_.loop().now() + kTicksOfSilence * kTick;
-    const auto answer = proto::ProcessStub(context_.kernel()).prepare(server, {}, {deadline});
-    if (!answer) return;
-    unanswered_.erase(id);
-    // Its next pulse would come too late.
-    if (answer->cut_off() && !std::exchange(pool_.at(id).cut_off, true)) pool_.update(pool_.at(id));
-  });
+  Trouble& trouble = troubles_[processor.id()];
+  threads_.spawn([this, id = processor.id()] { ask_for_life(id); });
+  if (++trouble.unanswered > kTicksUntilDoubt || trouble.cut_off) ask_others(processor.id(), trouble);
+  const bool silent =
+      trouble.stays_cut_off || (trouble.unanswered > kTicksOfSilence && trouble.others_do_better);
   if (!silent && !processor.record.draining()) return;
 
   for (const auto& [slot, epoch] : std::map(processor.epochs)) {
@@ -81,7 +121,7 @@ void ServiceWatch::tick(Processor& processor) {
     if (silent) {
       processor.answering = false;
       pool_.update(processor);
-      attempts_.lose(attempt, processor.cut_off ? "was cut off from a server" : "went silent");
+      attempts_.lose(attempt, trouble.stays_cut_off ? "was cut off from a server" : "went silent");
     } else if (!attempt->stopping()) {
       attempts_.stop(epoch, proto::WAITING);
     }

@@ -1,6 +1,7 @@
 // Moves services off processors that have gone silent or are being drained. A pulse every few seconds is too
 // slow for that, so the few processors that run services are asked for a sign of life several times a second.
 //
+// Trouble that every processor has is not worth a move, so another must first do what this one cannot.
 // A wrong guess costs only a restart: the old instance is fenced, and loses the port to the new one.
 #pragma once
 
@@ -17,15 +18,28 @@ class ServiceWatch {
   void close() { threads_.cancel(); }
 
  private:
+  // Since a processor last answered that all was well.
+  struct Trouble {
+    uint64_t number = 0;
+    int unanswered = 0;  // In ticks, so that time in which this server was paused does not count.
+    bool cut_off = false;
+    std::optional<uint32_t> group = {};  // From whose leader, if it says.
+    bool others_do_better = false;
+    bool stays_cut_off = false;  // It has said so again since they did.
+  };
+
   void end_unused_promises();
   bool keep_room_elsewhere(const Placement& attempt);
+  Result<proto::Prepared> probe(uint64_t id, const proto::Launch& launch, Duration patience);
+  void ask_for_life(uint64_t id);
+  void ask_others(uint64_t id, const Trouble& trouble);
   void tick(Processor& processor);
 
   ServerContext& context_;
   Pool& pool_;
   Attempts& attempts_;
-  // By processor. Counted in ticks, so that time in which this server was paused does not count.
-  std::map<uint64_t, int> unanswered_;
+  std::map<uint64_t, Trouble> troubles_;  // By processor.
+  uint64_t troubles_begun_ = 0;
   Threads threads_;
 };
 

@@ -153,8 +153,12 @@ class LinuxSandbox final : public Sandbox {
     descriptors_[kInputExit] = {};  // A write that is waiting for room now fails.
     hurry_.stop();
     if (emptied_) on_emptied();
-    out.finish();
-    err.finish();
+    Threads finishing(loop_);
+    finishing.spawn([&] {
+      out.finish();
+      err.finish();
+    });
+    while (!finishing.join(loop_.now() + 1s) && loop_.now() < output_given_up_at_) continue;
     return ending;
   }
 
@@ -216,6 +220,7 @@ class LinuxSandbox final : public Sandbox {
 
   void kill() override {
     if (std::exchange(killed_, true)) return;
+    output_given_up_at_ = loop_.now() + kPatienceWithKilled;
     if (mount_.connection) mount_.stop();
     tell({Note::Kind::signal_all, SIGKILL});
     hurry_.start(loop_.now() + kPatienceAfterKill);
@@ -428,6 +433,7 @@ class LinuxSandbox final : public Sandbox {
   uint64_t input_read_at_exit_ = 0;
   Instant awaited_input_ = Instant::min();
   Instant kill_at_ = kNever;
+  Instant output_given_up_at_ = kNever;
   bool held_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;
