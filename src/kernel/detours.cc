@@ -162,7 +162,8 @@ void Detours::choose_via(Peer& peer, Instant now) {
 void Detours::measure(Peer& peer, std::span<const uint8_t> datagram) {
   const Instant now = loop_.now();
   if (now < peer.shunned_until && is_sample(datagram) && datagram[0] <= kTypeBits) ++peer.samples_direct;
-  if (now < std::max(peer.proven_until, peer.shunned_until)) return;
+  // A peer that was told that it is unheard goes on by its detour for a while, and that may be slow to show.
+  if (now < std::max({peer.proven_until, peer.shunned_until, peer.came_back + kLately})) return;
   peer.loss.on_packet(view_of(datagram), now);
   const auto is_sound = [&](const Peer& other) {
     return !other.is_cut_off(now) && other.loss.most_share().value_or(1) < kTooMuchLoss / 3;
@@ -201,6 +202,7 @@ void Detours::receive(Address from, std::span<uint8_t> datagram) {
     return socket_->send(far->address, datagram);
   }
   count_detoured(*far, datagram);
+  if (loop_.now() >= far->proven_until) far->loss = {};
   far->via = from;
   far->proven_until = loop_.now() + kDetourMemory;
   if ((type & kUnheard) != 0) far->asked_until = far->proven_until;
