@@ -4,8 +4,10 @@
 
 **Cause.** A change waited 100 ms for the ancestors in other groups, and passed if they were late. The late answer was dropped, so no later change gained by it.
 
-**Fix.** The question goes on in the background, and its answer is remembered. A change whose remembered way leads into a full tree waits up to 2 s to confirm that.
+**First try.** The question went on in the background, and its answer was remembered. But each save then taught its leader only one part of the way, and a second outside test got 22 to 31 saves in.
 
-**Cost.** In an outage of a group on the way, such a change can take 2 s before it passes.
+**Fix.** A change waits up to 2 s for its way. A group that has missed that counts as silent until it answers in the background, and only then do changes pass unchecked.
+
+**Cost.** While some tree is full, the first changes to meet an outage of a group on their way wait up to 2 s.
 
 **Test.** `Quotas.TheyHoldOverSlowLinks`.

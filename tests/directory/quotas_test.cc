@@ -203,8 +203,7 @@ TEST(Quotas, TheyHoldOverSlowLinks) {
       inner = names.make(fmt::format("/full/{}", count));
     cluster.world().network().delay = 60ms;
     must(Quotas(names.client()).set_quota({full}, 1, std::nullopt));
-    for (const Instant end = cluster.loop().now() + kLag; cluster.loop().now() < end;)
-      std::ignore = names.write({inner, {"f"}}, "x");
+    cluster.loop().sleep_for(kLag);
     for (int count = 0; count < 10; ++count) EXPECT_CODE(names.write({inner, {"f"}}, "x"), Code::over_quota);
   });
 }

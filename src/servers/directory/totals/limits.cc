@@ -20,7 +20,7 @@ constexpr Duration kFullTreesBelieved = 5s;
 constexpr Duration kRetentionsRepeated = 1min;
 constexpr Duration kRetentionsBelieved = 5min;
 constexpr Duration kPatienceWithNews = 500ms;
-constexpr Duration kPatienceOfAChange = 100ms;
+constexpr Duration kSilenceBelieved = 5s;
 constexpr Duration kRefreshedAfter = 1s;
 constexpr Duration kFreshEnoughToRefuse = 250ms;
 constexpr int kAncestorsInATurn = 64;
@@ -51,12 +51,11 @@ bool Limits::is_any_tree_full() const {
 Result<void> Limits::require_room(const Call& call, uint64_t directory, uint64_t from) {
   // The servers only put back what was there, or give a member their link.
   if (directory == from || !is_any_tree_full() || call.pass == names_.keys().server_pass()) return {};
-  const auto guessed = full_trees_over(directory, {Duration::max(), kPatienceOfAChange});
+  const auto guessed = full_trees_over(directory, Duration::max());
   if (!guessed || guessed->empty()) return {};
-  // Only a change that will most likely be refused waits this long.
-  const Freshness fresh{kFreshEnoughToRefuse, kPeerTimeout};
-  auto full = full_trees_over(directory, fresh);
-  const auto left = from == 0 ? std::map<uint64_t, std::string>() : full_trees_over(from, fresh);
+  auto full = full_trees_over(directory, kFreshEnoughToRefuse);
+  const auto left =
+      from == 0 ? std::map<uint64_t, std::string>() : full_trees_over(from, kFreshEnoughToRefuse);
   if (!full || !left) return {};
   for (const auto& [top, refusal] : *left) full->erase(top);
   if (full->empty()) return {};
@@ -64,9 +63,9 @@ Result<void> Limits::require_room(const Call& call, uint64_t directory, uint64_t
   return fail(is_open(Gate::totals, call.version) ? Code::over_quota : Code::no_space, full->begin()->second);
 }
 
-Result<std::map<uint64_t, std::string>> Limits::full_trees_over(uint64_t directory, Freshness wanted) {
+Result<std::map<uint64_t, std::string>> Limits::full_trees_over(uint64_t directory, Duration age) {
   std::map<uint64_t, std::string> found;
-  WICK_TRY(climb(directory, wanted, [&](const proto::Climb& part) {
+  WICK_TRY(climb(directory, age, [&](const proto::Climb& part) {
     for (const uint64_t each : part.directories()) {
       const auto news = news_.find(group_of(each));
       if (news == news_.end() || names_.loop().now() >= news->second.heard + kFullTreesBelieved) continue;
@@ -86,10 +85,10 @@ Result<void> Limits::require_retention(uint64_t from, uint64_t to) {
     if (left.retention() == 0 && entered.retention() == 0 && left.next() == entered.next()) return {};
   }
   // News of a retention empties what is remembered.
-  const Freshness wanted{Duration::max(), kPeerTimeout};
+  const Duration age = Duration::max();
   const Duration usual = known_settings(names_.context()).retention;
-  const Duration before = WICK_TRY(retention_of(from, wanted)).value_or(usual);
-  if (WICK_TRY(retention_of(to, wanted)).value_or(usual) >= before) return {};
+  const Duration before = WICK_TRY(retention_of(from, age)).value_or(usual);
+  if (WICK_TRY(retention_of(to, age)).value_or(usual) >= before) return {};
   return fail(Code::cross_grant, "history is kept for less time there; copy it, and remove the original");
 }
 
@@ -99,13 +98,13 @@ void Limits::forget_unused() {
 }
 
 Result<std::optional<Duration>> Limits::retention_of(uint64_t directory) {
-  return retention_of(directory, {kFreshEnoughToRefuse, kPeerTimeout});
+  return retention_of(directory, kFreshEnoughToRefuse);
 }
 
-Result<std::optional<Duration>> Limits::retention_of(uint64_t directory, Freshness wanted) {
+Result<std::optional<Duration>> Limits::retention_of(uint64_t directory, Duration age) {
   std::optional<Duration> retention;
   if (!is_open(Gate::totals, names_.group().version())) return retention;
-  WICK_TRY(climb(directory, wanted, [&](const proto::Climb& part) {
+  WICK_TRY(climb(directory, age, [&](const proto::Climb& part) {
     if (part.retention() != 0) retention = Duration(part.retention());
     return !retention;
   }));
@@ -150,7 +149,7 @@ Result<std::map<uint64_t, Duration>> Limits::ways_to_removed_trees() {
     const proto::RemovedTrees removed = WICK_TRY(
         proto::TotalsPeersStub(context.kernel()).list_removed_trees(context.keys.server_pass(), {}, via));
     for (const proto::RemovedTrees::Tree& tree : removed.trees()) {
-      WICK_TRY(climb(tree.directory(), {kFreshEnoughToRefuse, kPeerTimeout}, [&](const proto::Climb& part) {
+      WICK_TRY(climb(tree.directory(), kFreshEnoughToRefuse, [&](const proto::Climb& part) {
         for (const uint64_t each : part.directories())
           longest[each] = std::max(longest[each], Duration(tree.retention()));
         return true;
@@ -161,13 +160,13 @@ Result<std::map<uint64_t, Duration>> Limits::ways_to_removed_trees() {
   return longest;
 }
 
-Result<void> Limits::climb(uint64_t directory, Freshness wanted, const Visitor& visit) {
+Result<void> Limits::climb(uint64_t directory, Duration age, const Visitor& visit) {
   for (size_t climbed = 0; directory != 0;) {
     // A recovery may have left a loop of parents.
     if (climbed > kMostAncestors) return fail(Code::busy, "the directory has no way to the root");
     if (climbed >= kAncestorsInATurn) names_.loop().yield();
-    const proto::Climb part = WICK_TRY(
-        group_of(directory) == names_.id() ? climb_here(directory) : climb_elsewhere(directory, wanted));
+    const proto::Climb part = WICK_TRY(group_of(directory) == names_.id() ? climb_here(directory)
+                                                                          : climb_elsewhere(directory, age));
     if (!visit(part)) break;
     climbed += std::max(part.directories_size(), 1);
     directory = part.next();
@@ -191,32 +190,31 @@ Result<proto::Climb> Limits::climb_here(uint64_t directory) {
   });
 }
 
-Result<proto::Climb> Limits::climb_elsewhere(uint64_t directory, Freshness wanted) {
+Result<proto::Climb> Limits::climb_elsewhere(uint64_t directory, Duration age) {
   const Instant now = names_.loop().now();
   if (const auto found = remembered_.find(directory);
-      found != remembered_.end() && now - found->second.asked <= wanted.age) {
+      found != remembered_.end() && now - found->second.asked <= age) {
     if (now - found->second.asked > kRefreshedAfter) refresh(directory);
     return found->second.climb;
   }
   const GroupId group = group_of(directory);
   if (group < kFirstNameGroup || group >= kMostGroups) return proto::Climb();
-  // A link may be too slow for every change's patience, so a later change must gain by this one.
-  const auto give_up = [&](Error error) {
-    if (wanted.patience < kPeerTimeout) refresh(directory);
-    return fail(std::move(error));
-  };
-  if (now < silent_until_[{group, wanted.patience}])
-    return give_up({Code::busy, "a group on the way is silent"});
+  if (now >= silent_until_[group]) return ask(directory);
+  refresh(directory);
+  return fail(Code::busy, "a group on the way is silent");
+}
+
+Result<proto::Climb> Limits::ask(uint64_t directory) {
+  const Instant now = names_.loop().now();
+  const GroupId group = group_of(directory);
   proto::Climbing request;
   request.set_directory(directory);
   const ServerContext& context = names_.context();
   const Result<proto::Climb> part =
       proto::TotalsPeersStub(context.kernel())
-          .climb_from(context.keys.server_pass(), request, context.to_group(group, now + wanted.patience));
-  if (!part) {
-    silent_until_[{group, wanted.patience}] = names_.loop().now() + kRefreshedAfter;
-    return give_up(busy_if_silent(part).error());
-  }
+          .climb_from(context.keys.server_pass(), request, context.to_group(group, now + kPeerTimeout));
+  silent_until_[group] = part ? Instant::min() : names_.loop().now() + kSilenceBelieved;
+  if (!part) return busy_if_silent(part);
   if (remembered_.size() >= kMostRemembered) remembered_.clear();
   remembered_[directory] = {*part, now};
   return part;
@@ -225,7 +223,7 @@ Result<proto::Climb> Limits::climb_elsewhere(uint64_t directory, Freshness wante
 void Limits::refresh(uint64_t directory) {
   if (refreshing_.size() >= kMostRefreshers || !refreshing_.insert(directory).second) return;
   refreshers_.spawn([this, directory] {
-    std::ignore = climb_elsewhere(directory, {0s, kPeerTimeout});
+    std::ignore = ask(directory);
     refreshing_.erase(directory);
   });
 }

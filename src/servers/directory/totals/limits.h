@@ -2,7 +2,7 @@
 //
 // Each group tells all the others which of its trees are over their quotas. While none is, a change costs
 // nothing. Otherwise the leader climbs from the changed directory, and remembers the other groups' parts of
-// the way. Whatever it cannot find out soon lets the change through.
+// the way. A group on the way that is silent lets the change through.
 #pragma once
 
 #include <map>
@@ -53,28 +53,24 @@ class Limits {
     proto::Climb climb;
     Instant asked;
   };
-  // How old a remembered part of the way may be, and how long to wait for a new one.
-  struct Freshness {
-    Duration age;
-    Duration patience;
-  };
   using Visitor = std::function<bool(const proto::Climb&)>;
 
-  // From the directory up, until `visit` returns false.
-  Result<void> climb(uint64_t directory, Freshness wanted, const Visitor& visit);
-  Result<proto::Climb> climb_elsewhere(uint64_t directory, Freshness wanted);
-  // In the background.
+  // From the directory up, until `visit` returns false. A remembered part of the way may have that age.
+  Result<void> climb(uint64_t directory, Duration age, const Visitor& visit);
+  Result<proto::Climb> climb_elsewhere(uint64_t directory, Duration age);
+  Result<proto::Climb> ask(uint64_t directory);
+  // In the background, which also finds out when a silent group is back.
   void refresh(uint64_t directory);
-  Result<std::optional<Duration>> retention_of(uint64_t directory, Freshness wanted);
+  Result<std::optional<Duration>> retention_of(uint64_t directory, Duration age);
   // By their tops, with their refusals.
-  Result<std::map<uint64_t, std::string>> full_trees_over(uint64_t directory, Freshness wanted);
+  Result<std::map<uint64_t, std::string>> full_trees_over(uint64_t directory, Duration age);
   Result<proto::LimitsNews> own_news();
 
   NameGroup& names_;
   std::map<uint32_t, News> news_;  // By group.
   std::unordered_map<uint64_t, Remembered> remembered_;
   std::set<uint64_t> refreshing_;
-  std::map<std::pair<uint32_t, Duration>, Instant> silent_until_;  // By group and patience.
+  std::map<uint32_t, Instant> silent_until_;
   bool has_told_something_ = false;
   Semaphore telling_;
   Threads refreshers_;
