@@ -116,7 +116,7 @@ class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
   NodeRef node_of(const mount::Inode& inode) const;
   NodeRef remember(const mount::InodeRef& inode);
   void forget_unused();
-  static void resize(Node& node, uint64_t size);
+  void resize(Node& node, uint64_t size);
   Result<NodeRef> look_up(pid_t process, const std::string& name);
   Result<std::shared_ptr<Open>> open_once(pid_t process, const std::string& name, int flags);
   Result<void> refresh_size(const Descriptor& descriptor);
@@ -153,6 +153,7 @@ class FakeLinux final : mount::Pages, mount::ProcessFacts, mount::RequestQueue {
   std::map<int, Descriptor> descriptors_;
   int next_descriptor_ = 3;
   uint64_t next_read_ = 0;
+  uint64_t changes_ = 0;  // Of all the nodes, since one may be forgotten and found again during a request.
   std::map<pid_t, int> dying_;  // Their signals.
   std::map<pid_t, std::weak_ptr<Request>> waiting_;
   std::deque<std::shared_ptr<Open>> releases_;  // Queued, and not yet dispatched.

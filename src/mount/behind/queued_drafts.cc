@@ -105,10 +105,12 @@ bool QueuedDrafts::can_save(const Inode& inode) const {
       !directory.allows(kRead | kWrite)) {
     return false;
   }
-  // A claim knows nothing of a queued version yet, so it cannot check a change to the one before.
+  // A claim knows nothing yet of a version that is queued or being saved, so it cannot check a change to the
+  // one before.
   const auto is_newer = [&](const InodeRef& other) {
-    return other->writing && other->writing->is(DraftState::queued) &&
-           other->writing->continued_by.lock().get() != &inode;
+    if (other.get() == &inode || !other->unpublished()) return false;
+    return other->writing->is(DraftState::queued) ? other->writing->continued_by.lock().get() != &inode
+                                                  : other->turn && !other->turn->try_acquire();
   };
   if (!writing.replaces() &&
       std::ranges::any_of(tree_.inodes.at_name(*inode.parent, inode.entry.name), is_newer))

@@ -86,6 +86,15 @@ void aim_at(const std::optional<Entry>& current, Inode& inode) {
 
 Result<void> Publisher::publish(Inode& inode) {
   WICK_CHECK(inode.writing && !inode.writing->is(DraftState::queued));
+  // Under a claim a queued version has no condition left, so it would undo this one. Callers have flushed the
+  // queue, but the file may have been closed and opened again while they waited.
+  const auto is_queued = [](const InodeRef& each) {
+    return each->writing && each->writing->is(DraftState::queued);
+  };
+  while (sink_.is_behind() && inode.parent &&
+         std::ranges::any_of(inodes_.at_name(*inode.parent, inode.entry.name), is_queued))
+    sink_.flush();
+  if (!inode.unpublished() || !inode.parent) return {};
   return publish_queued(inode);
 }
 

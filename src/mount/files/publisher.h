@@ -5,6 +5,7 @@
 
 #include "mount/files/pages.h"
 #include "mount/files/race.h"
+#include "mount/files/sink.h"
 #include "mount/files/writing.h"
 #include "mount/names/committer.h"
 
@@ -12,9 +13,16 @@ namespace wick::mount {
 
 class Publisher {
  public:
-  Publisher(const Client& client, Committer& committer, Inodes& inodes, Pages& pages, bool for_job)
-      : client_(client), committer_(committer), inodes_(inodes), pages_(pages), for_job_(for_job) {}
+  Publisher(const Client& client, Committer& committer, Inodes& inodes, Pages& pages, Sink& sink,
+            bool for_job)
+      : client_(client),
+        committer_(committer),
+        inodes_(inodes),
+        pages_(pages),
+        sink_(sink),
+        for_job_(for_job) {}
 
+  // It comes after any version of its name that is queued.
   Result<void> publish(Inode& inode);
   // The same for the commit queue, which owns a queued draft without having its turn.
   Result<void> publish_queued(Inode& inode);
@@ -69,6 +77,7 @@ class Publisher {
   Committer& committer_;
   Inodes& inodes_;
   Pages& pages_;
+  Sink& sink_;
   bool for_job_;
   Savers savers_{client_.session.loop()};
 };
