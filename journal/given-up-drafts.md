@@ -13,7 +13,9 @@ Who keeps the error took more thought than the bytes.
 
 - Giving it to every open handle for good would fail an idle SQLite connection's next commit, although it had seen the stored version under its lock. So a lock clears it for handles that wrote nothing.
 - Letting an editor go on would put the second half of its work into the stored version. So it is refused, until it has been told and has locked that file again, as SQLite does before it plays its journal back.
-- Stores name no handle. Refusing them while any old handle may map would stop every user of a WAL database after one had lost its lock. So only a lock takes a mapped draft off, and the mapping's owner hears at `msync` or `close`.
+- Stores name no handle. Refusing them while any old handle may map would stop every user of a WAL database after one had lost its lock. So only a lock takes a mapped draft off, and stores are refused until that very file is locked. At first a mapping's owner counted as having written nothing, and a test of the change
+  showed that a lock on any other file then cleared its error.
+- An `O_TRUNC` first counted as an edit, so one killed waiter for a pid file left the next holder unable to write. Merely forgiving it would let that holder write over the old bytes, so its lock empties the file again.
 - The first guess was to tie a failed save to the version's number. But `chmod` often comes between a temporary file's close and its rename, so it is tied to the bytes.
 
 A rename of the folder around such a file is not refused, nor is one on another machine.

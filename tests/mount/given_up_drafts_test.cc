@@ -163,6 +163,34 @@ Result<void> lock_a_new_file_after_a_death(FakeMachines& world) {
   return call(&FakeLinux::close, survivors);
 }
 
+Result<void> lock_a_file_that_both_have_emptied(FakeMachines& world) {
+  Caller call(world);
+  world.save("f", "12345");
+  const int survivors = WICK_TRY(call(&FakeLinux::open, 1, "f", O_WRONLY | O_TRUNC));
+  WICK_TRY(call(&FakeLinux::open, 2, "f", O_WRONLY | O_TRUNC));
+  call.kill(2);
+  WICK_TRY(call(&FakeLinux::lock, survivors));
+  WICK_TRY(call(&FakeLinux::write, survivors, 0, "67"));
+  WICK_TRY(call(&FakeLinux::close, survivors));
+  return call.expect_stored("67");
+}
+
+Result<void> store_past_a_loss(FakeMachines& world) {
+  Caller call(world);
+  world.save("f", "......");
+  world.save("other", "");
+  const int file = WICK_TRY(call(&FakeLinux::open, 1, "f", O_RDWR));
+  const int anothers = WICK_TRY(call(&FakeLinux::open, 2, "f", O_RDWR));
+  WICK_TRY(call(&FakeLinux::store, file, 0, "one"));
+  world.cluster().partition({"w0"});
+  WICK_TRY(expect_refusal(call(&FakeLinux::close, anothers), "a save in an outage"));
+  world.cluster().world().heal();
+  WICK_TRY(call(&FakeLinux::lock, WICK_TRY(call(&FakeLinux::open, 1, "other", O_RDONLY))));
+  WICK_TRY(call(&FakeLinux::store, file, 3, "two"));
+  WICK_TRY(expect_refusal(call(&FakeLinux::sync, file), "the mapping's sync"));
+  return call.expect_stored("......");
+}
+
 // It is killed while it waits for its turn, which a save has.
 Result<void> be_killed_before_a_write(FakeMachines& world) {
   Caller call(world);
@@ -204,6 +232,14 @@ TEST_P(GivenUpDrafts, AnAppenderHearsOfItsLostLinesAndGoesOn) { EXPECT_EQ(wrong_
 
 TEST_P(GivenUpDrafts, ALockOnANewFileIsOnTheNamesFile) {
   EXPECT_EQ(wrong_in(lock_a_new_file_after_a_death), "");
+}
+
+TEST_P(GivenUpDrafts, ATakerThatHasOnlyEmptiedTheFileGoesOn) {
+  EXPECT_EQ(wrong_in(lock_a_file_that_both_have_emptied), "");
+}
+
+TEST_P(GivenUpDrafts, AnotherFilesLockLetsNoLaterStoresThrough) {
+  EXPECT_EQ(wrong_in(store_past_a_loss), "");
 }
 
 TEST_P(GivenUpDrafts, AWriteThatIsKilledBeforeItsTurnDoesNothing) {

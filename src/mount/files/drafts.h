@@ -71,6 +71,9 @@ class Drafts {
   // False if the call was interrupted first. Without a handle, it can still be interrupted afterwards.
   // It cuts the file if either the draft or `saved_size` is longer.
   Result<bool> truncate(Inode& inode, Call& call, uint64_t size, uint64_t handle, uint64_t saved_size = 0);
+  // The same for a caller that has the inode's turn.
+  Result<void> truncate_in_turn(Inode& inode, pid_t thread, uint64_t size, uint64_t handle,
+                                uint64_t saved_size = 0);
   // For a file that has been written. If it is a declared database's write-ahead log, that gets a draft too.
   Result<void> tie_to_database(const Inode& log);
   Result<void> sync(Inode& inode);

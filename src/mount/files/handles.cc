@@ -95,7 +95,7 @@ InodeRef add_new_file(Core& core, const Call& call, const Place& place, NewFile 
   writing.hides_entry = file.hides_entry;
   if ((file.flags & O_TRUNC) != 0) writing.replace_any_version();
   core.drafts.create(*inode);
-  writing.losses.note_change(file.handle, call.thread());
+  writing.losses.note_emptying(file.handle);
   return inode;
 }
 

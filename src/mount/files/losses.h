@@ -16,9 +16,13 @@ namespace wick::mount {
 
 class Losses {
  public:
-  // The first three are about the changes since the last save.
+  // These are about the changes since the last save.
   void note_change(uint64_t handle, pid_t thread);
-  bool has_changed(uint64_t handle) const { return authors_.contains(handle); }
+  void note_emptying(uint64_t handle) { emptiers_.insert(handle); }
+  // Stores name no handle. So all are refused while one whose stores may be lost is open, until the file is
+  // locked.
+  Result<void> note_store();
+  bool has_changed(uint64_t handle) const { return authors_.contains(handle) || emptiers_.contains(handle); }
   const std::set<pid_t>& writing_threads() const { return threads_; }
   void forget_changes();
   void released(uint64_t handle);
@@ -41,18 +45,25 @@ class Losses {
   // These processes have been shown the stored version. If they have locked this very file, an editor that
   // knows of its loss may start again.
   void note_lock(const std::set<pid_t>& takers, bool is_of_this_file);
+  // Forgets the unheard loss of one of their handles that had only emptied the file, and gives that handle.
+  std::optional<uint64_t> take_emptying(const std::set<pid_t>& takers);
 
  private:
-  enum class Role : uint8_t { bystander, appender, editor };
+  // In order of what they may have lost. The last two count as editors.
+  enum class Role : uint8_t { bystander, mapper, appender, emptier, editor };
   struct Loss {
     Error error;
     pid_t opener = 0;
     Role role = Role::bystander;
     bool is_told = false;
   };
+  Role role_of(uint64_t handle, const Openers& openers) const;
   Result<void> tell(uint64_t handle);
 
   std::set<uint64_t> authors_;
+  std::set<uint64_t> emptiers_;
+  bool has_stores_ = false;
+  std::map<uint64_t, Error> lost_stores_;  // By the handles that may have made them.
   std::set<pid_t> threads_;
   std::set<uint64_t> told_;
   std::map<uint64_t, Loss> losses_;  // By handle.

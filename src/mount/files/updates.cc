@@ -114,13 +114,34 @@ Result<void> revive(Core& core, Inode& inode) {
     core.sink.will_change(inode);
     keep_old_pages(core, inode);
     cut_off_mirrors(inode);
+    const bool undoes_emptying = inode.writing->replaces() && has_bytes_of(entry, inode.entry);
     core.drafts.start_over(inode, entry.transform([](const Entry& stored) { return stored.size; }));
+    inode.writing->has_lost_emptying = undoes_emptying;
     if (entry) take_entry(core, inode, *entry);
     tell_mirrors(core, inode);
     if (inode.writing->handles == 0) inode.writing = nullptr;
     return 0;
   };
   return core.turns.change_bytes(inode, core.client.deadline(), change);
+}
+
+// A taker that has only opened the file with `O_TRUNC` has lost nothing else, and its lock would have
+// published that. If the file has been written since, its emptying counts as having come first.
+Result<void> redo_emptying(Core& core, Inode& locked, const Takers& takers) {
+  const std::shared_ptr<Writing> writing = locked.writing;
+  const std::optional<uint64_t> handle = writing->losses.take_emptying(takers);
+  const auto is_due = [&] {
+    return locked.writing == writing && writing->has_lost_emptying && writing->is(DraftState::saved) &&
+           locked.write_handles.contains(*handle);
+  };
+  if (!handle || !is_due()) return {};
+  const auto change = [&]() -> Result<std::optional<uint64_t>> {
+    if (!is_due()) return std::nullopt;
+    WICK_TRY(core.drafts.truncate_in_turn(locked, opener_in(*handle), 0, *handle));
+    return 0;
+  };
+  WICK_TRY(core.turns.change_bytes(locked, core.client.deadline(), change));
+  return core.drafts.sync(locked);
 }
 
 // The readers of a log that is yet to be named late keep its lines meanwhile.
@@ -378,6 +399,7 @@ Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
     WICK_TRY(bring_up_to_date(core, locked, takers));
     if (is_given_up(locked) && locked.parent && locked.entry.size > 0)
       return fail(Code::io, "its last changes could not be saved, and it has left its name");
+    if (locked.writing) WICK_TRY(redo_emptying(core, locked, takers));
     if (locked.writing) locked.writing->losses.note_lock(takers, true);
   }
   for (const InodeRef& inode : core.drafts.open_files()) {

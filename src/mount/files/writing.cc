@@ -40,6 +40,7 @@ void Writing::spoil(DraftState next, Error cause, Place place) {
 void Writing::forget_changes(uint64_t size) {
   changes_ = Changes(size);
   losses.forget_changes();
+  has_lost_emptying = false;
   unheard.reset();
   hides_entry = emptied_by_path_ = overtaken = is_unseen = close_covered = false;
   forget_fate();

@@ -129,7 +129,8 @@ class Writing {
   bool closing = false;  // Linux has released the last handle, and that is being dealt with.
   Openers openers;
   Losses losses;
-  bool is_kept = false;  // It is spoiled, and the history has been given it as it is.
+  bool has_lost_emptying = false;  // It has been revived with the very bytes that were emptied.
+  bool is_kept = false;            // It is spoiled, and the history has been given it as it is.
   // These three say what has happened since it last had no handle, and the first since it was emptied.
   bool is_log = false;       // It has been opened for appending, or may be a writer's standard error.
   bool is_mappable = false;  // It has been opened for reading and writing.
