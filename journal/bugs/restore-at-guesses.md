@@ -6,7 +6,7 @@
 
 **Cause.** It could not tell a name that came by a move from a new one, and took any recent name of a file for the end of its move.
 
-**Fix.** A duration counts from the servers' time, and a number with one letter is a duration or is refused. The servers say which versions came by a move, and one with no known source stays. For changes made under 0.5.0, any version may be such a move, and any that was saved while open may be a log. A tree's own retention does not count for them, since that release left no note of its sweeps.
+**Fix.** A duration counts from the servers' time, and a number with one letter is a duration or is refused. The servers say which versions came by a move, and one with no known source stays. For changes made under 0.5.0, any new name may have come by such a move, and any that was saved while open may be a log. A tree's own retention does not count for them, since that release left no note of its sweeps.
 
 **Cost.** One more read for each directory that has changed.
 

@@ -63,12 +63,14 @@ TEST(RemakingAccess, ARevokedLinkStaysDeadWhenItsDirectoryIsMadeAnew) {
 
 TEST(RemakingAccess, ALinkThatTheFounderHasRemovedComesBackOnlyForTheFounder) {
   in_studio([](Studio&, NameSpace& founder, NameSpace& ann) {
-    for (const char* path : {"/users/ann/taken", "/users/ann/own"})
+    for (const char* path : {"/users/ann/taken", "/users/ann/own", "/users/ann/renamed"})
       must(founder.link(founder.at(path), founder.get("/show").capability));
     must(Snapshots(ann.client()).create(ann.at("/"), "mine"));
     must(founder.unlink(founder.at("/users/ann/taken")));
     must(ann.unlink(ann.at("/own")));
     must(ann.forget(ann.at("/"), true));
+    must(ann.rename(ann.at("/renamed"), ann.at("/other")));
+    must(founder.unlink(founder.at("/users/ann/other")));
     EXPECT_CODE(Snapshots(ann.client()).roll_back(ann.at("/"), "mine"), Code::incomplete);
     EXPECT_EQ(ann.names_in(ann.at("/")), std::vector<std::string>{"own"});
     must(Snapshots(founder.client()).roll_back(founder.at("/users/ann"), "mine"));
@@ -123,6 +125,28 @@ TEST(RemakingAccess, ADirectoryThatAGuestBringsBackKeepsItsOwnersRights) {
     must(ann.remove_tree(ann.at("/shared/shot")));
     must(trees::restore_at(ann.client(), ann.at("/shared"), time, {}));
     EXPECT_EQ(founder.get("/show/shot").capability, shot);
+  });
+}
+
+TEST(RemakingAccess, TheGuestsOfAnotherDirectoryWithTheSameNameGetNothing) {
+  in_studio([](Studio& studio, NameSpace& founder, NameSpace& ann) {
+    studio.snapshot("/show");
+    must(founder.rename(founder.at("/show/shot"), founder.at("/archived")));
+    founder.make("/show/shot");
+    studio.share("/show/shot", kRead);
+    must(studio.roll_back("/show"));
+    EXPECT_EQ(must(founder.read(founder.at("/show/shot/f"))), "work");
+    EXPECT_FALSE(ann.read(ann.at("/shared/f")));
+  });
+}
+
+TEST(RemakingAccess, AFileThatWasRevokedAndRenamedGetsItsNameBack) {
+  in_studio([](Studio& studio, NameSpace& founder, NameSpace&) {
+    studio.snapshot("/show");
+    const Capability fresh = must(founder.revoke(founder.at("/show/shot/f")));
+    must(founder.rename(founder.at("/show/shot/f"), founder.at("/show/g")));
+    must(studio.roll_back("/show"));
+    EXPECT_EQ(founder.get("/show/shot/f").capability, fresh);
   });
 }
 

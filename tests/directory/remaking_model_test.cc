@@ -168,12 +168,12 @@ TEST_P(RemakingModel, ARestoreGivesEachNameAsItWasOrSaysThatItCannot) {
       drawer.change(20, loses_facts);
       if (loses_facts && drawer.below(3) == 0) drawer.forget();
       const Picture beside = exact_state_of(names, "/show/beside");
-      bool has_named_some = false;
+      std::string named;
       const auto done = trees::restore_at(names.client(), names.at(kTree), time,
-                                          {.report = [&](std::string_view) { has_named_some = true; }});
+                                          {.report = [&](std::string_view line) { named += line; }});
       ASSERT_EQ(exact_state_of(names, "/show/beside"), beside);
-      ASSERT_EQ(done.has_value(), !has_named_some) << done.error().message;
-      ASSERT_TRUE(done || loses_facts) << done.error().message;
+      ASSERT_EQ(done.has_value(), named.empty()) << done.error().message;
+      ASSERT_TRUE(done || loses_facts) << named;
       if (!done) continue;
       ASSERT_EQ(must(picture_of(names, std::string(kTree))), then);
     }

@@ -191,6 +191,40 @@ TEST(RemakingCases, ARestoreGivesASealedTreeThatHasBeenRemoved) {
   });
 }
 
+TEST(RemakingCases, ARestoreFindsWhatHasGoneIntoItsNewTopAndFollowsNoRepointedLink) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    must(names.write({names.make("/shot/plates"), {"1"}}, "old"));
+    const Capability other = names.make("/other/plates");
+    must(names.link(names.at("/current"), names.get("/shot").capability));
+    const Picture then = must(picture_of(names, "/shot"));
+    const int64_t time = mark_time(cluster);
+    must(names.rename(names.at("/shot"), names.at("/old")));
+    must(names.rename(names.at("/old/plates"), {names.make("/shot/in"), {"plates"}}));
+    must(trees::restore_at(names.client(), names.at("/shot"), time, {}));
+    EXPECT_EQ(must(picture_of(names, "/shot")), then);
+    must(names.link(names.at("/current"), names.get("/other").capability));
+    must(names.write({other, {"1"}}, "new"));
+    EXPECT_CODE(trees::restore_at(names.client(), names.at("/current/plates"), time, {}),
+                Code::version_conflict);
+  });
+}
+
+TEST(RemakingCases, ARollbackJoinsAndPartsNamesWithTheSameBytes) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target show{names.make("/show")};
+    const Entry first = must(names.write(show.child("a"), "x"));
+    const NameOptions alike{.mode = first.mode, .modified = first.modified};
+    must(names.hard_link(show.child("a"), first.serial, show.child("twin")));
+    const uint64_t copy = must(names.link(show.child("copy"), first.capability, alike)).version;
+    must(Snapshots(names.client()).create(show, "good"));
+    must(names.link(show.child("twin"), first.capability, alike));
+    must(names.hard_link(show.child("a"), first.serial, show.child("copy"), copy));
+    must(Snapshots(names.client()).roll_back(show, "good"));
+    EXPECT_EQ(names.get("/show/twin").serial, names.get("/show/a").serial);
+    EXPECT_NE(names.get("/show/copy").serial, names.get("/show/a").serial);
+  });
+}
+
 TEST(RemakingCases, ASaveThatIsForgottenUnderItsBackupsNameIsGone) {
   with_names([](SimCluster&, NameSpace& names) {
     const Target scene = names.at("/scene");

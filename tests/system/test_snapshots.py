@@ -163,11 +163,11 @@ class Snapshots(MountTest):
 
     def test_a_mount_that_is_inside_it_reads_nothing_after_its_removal(self):
         self.w.create_snapshot(self.name, "monday")
-        shell("ls -R .snapshots/monday", cwd=self.b)
+        shell("ls -R .snapshots/monday; cat .snapshots/monday/shot/frames/1", cwd=self.b)
         inside = os.open(self.b / ".snapshots/monday", os.O_RDONLY)
         self.addCleanup(os.close, inside)
         self.w.remove_snapshot(self.name, "monday")
-        for path in ("scene", "shot/frames/1"):
+        for path in ["scene"] + 4 * ["shot/frames/1"]:
             with self.assertRaises(OSError):
                 os.close(os.open(path, os.O_RDONLY, dir_fd=inside))
         with self.assertRaises(OSError):

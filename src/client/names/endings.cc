@@ -41,7 +41,7 @@ Result<void> RemovedHomes::search(const Capability& directory, bool is_deep) {
           // Only the latest is sure to have the directory's last capability.
           if (is_deep && !entry.sealed && std::ranges::none_of(known, is_later))
             children[object] = entry.capability;
-          known.push_back({{parent, std::move(entry.name), entry.version}, entry.sealed});
+          known.push_back({{parent, std::move(entry.name), entry.version}, entry.capability, entry.sealed});
         });
     if (!listed && !spoils_one_name(listed.error())) return fail(listed.error());
     for (const auto& [object, child] : children) {
@@ -54,6 +54,22 @@ Result<void> RemovedHomes::search(const Capability& directory, bool is_deep) {
   return {};
 }
 
+// For a server of 0.5.0. That does not say which records are of moves, and would take a living directory
+// back.
+Result<Entry> RemovedHomes::restore_and_move(const Removal& removal, const Target& target,
+                                             TreeProgress& progress) const {
+  const auto living = name_calls::describe(client_, removal.capability);
+  if (living) return fail(Code::exists, "the directory has another name");
+  if (living.error().code != Code::not_found) return fail(living.error());
+  Names names(client_);
+  const Target place{removal.home.directory, {removal.home.name}};
+  WICK_TRY(progress.note(names.restore(place, removal.home.version)));
+  const Capability parent = WICK_TRY(name_calls::resolve_parent(client_, target));
+  if (parent.same_object(place.start) && target.names.back() == removal.home.name)
+    return names.lookup(target);
+  return progress.note(names.rename(place, target, {.if_version = 0}));
+}
+
 Result<std::optional<Entry>> RemovedHomes::revive(uint64_t object, bool sealed, const Target& target,
                                                   TreeProgress& progress) {
   const auto found = removals_.find(object);
@@ -61,12 +77,12 @@ Result<std::optional<Entry>> RemovedHomes::revive(uint64_t object, bool sealed, 
   const Capability parent = WICK_TRY(name_calls::resolve_parent(client_, target));
   for (const Removal& removal : found->second | std::views::reverse) {
     if (removal.sealed != sealed) continue;
-    const auto revived = progress.note(put_back(client_, parent, target.names.back(), {removal.home}));
+    auto revived = progress.note(put_back(client_, parent, target.names.back(), {removal.home}));
+    if (!revived && revived.error().code == Code::invalid)
+      revived = restore_and_move(removal, target, progress);
     if (revived) return *revived;
-    // A server of 0.5.0 says `invalid`, and making another directory would leave this one's shares dead.
-    const Error& error = revived.error();
-    if (error.code == Code::cross_grant) continue;
-    if (!spoils_one_name(error) || error.code == Code::invalid) return fail(error);
+    if (!spoils_one_name(revived.error()) && revived.error().code != Code::cross_grant)
+      return fail(revived.error());
   }
   return std::nullopt;
 }

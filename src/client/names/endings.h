@@ -39,8 +39,11 @@ class RemovedHomes {
  private:
   struct Removal {
     StoredEntry home;
+    Capability capability;
     bool sealed = false;
   };
+
+  Result<Entry> restore_and_move(const Removal& removal, const Target& target, TreeProgress& progress) const;
 
   Client client_;
   std::map<uint64_t, std::vector<Removal>> removals_;

@@ -54,6 +54,21 @@ Result<Entry> home_at_time(const Client& client, const Capability& directory, co
   return std::move(homes.at(object));
 }
 
+Result<void> require_not_repointed(const Client& client, const Capability& directory, const Entry& link,
+                                   int64_t time) {
+  if (link.changed <= time) return {};
+  bool led_elsewhere = false;
+  WICK_TRY(
+      each_ending(client, directory, time, [&](const proto::Endings::Ending& ending, const Entry& entry) {
+        if (entry.name != link.name || ending.is_forgotten() || entry.changed > time) return;
+        led_elsewhere =
+            (ending.is_event() ? ending.object() : entry.capability.object) != link.capability.object;
+      }));
+  if (!led_elsewhere) return {};
+  return fail(Code::version_conflict,
+              "the link " + quoted_name(link.name) + " led elsewhere then; give the directory's own path");
+}
+
 }  // namespace
 
 Result<PastTop> top_at_time(const Client& client, const Target& tree, int64_t time) {
@@ -63,8 +78,11 @@ Result<PastTop> top_at_time(const Client& client, const Target& tree, int64_t ti
   size_t first = 0;  // Of the names after the last link.
   for (size_t depth = 0; top.present && depth < tree.names.size(); ++depth) {
     WICK_TRY(name_calls::require_directory(*top.present));
-    top.present = WICK_TRY(entry_if_any(names, top.present->capability, tree.names[depth]));
+    const Capability directory = top.present->capability;
+    top.present = WICK_TRY(entry_if_any(names, directory, tree.names[depth]));
     if (!top.present || (top.present->home && !top.present->sealed)) continue;
+    if (top.present->kind == EntryKind::directory && top.present->capability.allows(kRead | kWrite))
+      WICK_TRY(require_not_repointed(client, directory, *top.present, time));
     top.past = *top.present;
     first = depth + 1;
   }

@@ -1,4 +1,4 @@
-// Works out which directory a path led to at some time. Links on the way are followed as they are now.
+// Works out which directory a path led to at some time. It fails if a link on the way led elsewhere then.
 #pragma once
 
 #include <optional>

@@ -19,6 +19,7 @@
 #include "client/names/trees.h"
 #include "protocol/crossing.h"
 #include "protocol/frozen.h"
+#include "wick/service.h"
 #include "wick/shows.h"
 
 namespace wick {
@@ -44,6 +45,9 @@ bool is_the_same_thing(const ListedEntry& present, const ListedEntry& past, Righ
   if (present.kind != past.kind || present.home || present.is_outdated != past.is_outdated) return false;
   // All the names of a file have one mode and time, and some may be outside the tree.
   if (present.links >= kSeveralNames && !has_attributes_of(present, past)) return false;
+  // It has become a name of another file with the same bytes.
+  if (present.links >= kSeveralNames && past.links < kSeveralNames && present.serial != past.serial)
+    return false;
   if (past.kind == EntryKind::symlink) return present.content == past.content;
   // A hard link gets the rights of the name from which it is made.
   if (past.links >= kSeveralNames) seen = past.capability.rights;
@@ -69,6 +73,15 @@ std::pair<uint64_t, uint64_t> file_of(const Entry& entry) {
 StoredEntry stored_as(const Entry& entry, const PastDirectory& past, const Capability& directory) {
   const auto found = past.elsewhere.find(entry.name);
   return found != past.elsewhere.end() ? found->second : StoredEntry{directory, entry.name, entry.version};
+}
+
+// A directory that is made anew has a mark of the old one in its serial, by which a later run knows it. Any
+// other directory at the name may be shared with people who never had the old one.
+constexpr int kRandomBitsOfSerial = 31;
+uint64_t mark_of(const Entry& past) { return (identity_of(past) * 0x9e3779b97f4a7c15 >> 32) | 1; }
+
+bool stands_in_for(const Entry& present, const Entry& past) {
+  return !present.sealed && !past.sealed && present.serial >> kRandomBitsOfSerial == mark_of(past);
 }
 
 std::string aside_name(uint64_t directory) { return fmt::format(".wick-aside-{:x}", directory); }
@@ -173,6 +186,7 @@ class Remaker {
     return walk_.each_page(branch.directory(), [&](std::span<const Entry> page) {
       for (const Entry& entry : page) {
         if (entry.home && !is_scaffold(entry)) note_home(branch.directory(), entry);
+        if (entry.kind == EntryKind::file) files_[{entry.serial, entry.capability.object}] = entry.capability;
       }
       // Whatever matters of a directory that cannot be listed is reported when it is filled or removed.
       const auto is_searched = [](const Entry& entry) { return is_own_tree(entry) && !is_scaffold(entry); };
@@ -250,9 +264,9 @@ class Remaker {
       const Target aside{parent, {aside_name(identity)}};
       if (const auto revived = WICK_TRY(removed_.revive(identity, folder.past.sealed, aside, progress_))) {
         home = &note_home(parent, *revived);
-      } else if (!wanted_.contains(identity_of(occupant->entry)) && !occupant->entry.sealed &&
-                 !folder.past.sealed && occupant->entry.capability.allows(folder.past.capability.rights)) {
-        // It may be the one that an earlier run has made.
+      } else if (!wanted_.contains(identity_of(occupant->entry)) &&
+                 stands_in_for(occupant->entry, folder.past) &&
+                 occupant->entry.capability.allows(rights_wanted(folder))) {
         home = occupant;
       }
     }
@@ -275,8 +289,11 @@ class Remaker {
     std::optional<Entry> made =
         WICK_TRY(removed_.revive(identity_of(folder.past), folder.past.sealed, target, progress_));
     if (!made) {
-      made = WICK_TRY(progress_.note(folder.past.sealed ? copy_sealed(folder, target)
-                                                        : names_.mkdir(target, attributes_of(folder.past))));
+      NameOptions options = attributes_of(folder.past);
+      options.serial = mark_of(folder.past) << kRandomBitsOfSerial |
+                       client_.session.loop().random_below(uint64_t{1} << kRandomBitsOfSerial);
+      made = WICK_TRY(
+          progress_.note(folder.past.sealed ? copy_sealed(folder, target) : names_.mkdir(target, options)));
     }
     return settle_in(folder, note_home(target.start, *made));
   }
@@ -312,9 +329,13 @@ class Remaker {
     return progress_.pass_over(folder.path, widened);
   }
 
+  static Rights rights_wanted(const Folder& folder) {
+    return folder.past.capability.rights & folder.parent->live.value_or(folder.past.capability).rights;
+  }
+
   // A move by somebody with fewer rights has taken the others away.
   Result<void> give_rights_back(const Folder& folder, Entry& home) {
-    const auto lacks_rights = [&] { return !home.capability.allows(folder.past.capability.rights); };
+    const auto lacks_rights = [&] { return !home.capability.allows(rights_wanted(folder)); };
     if (identity_of(home) != identity_of(folder.past) || !lacks_rights() || options_.is_dry_run) return {};
     // Only its parent may have lacked them.
     home = WICK_TRY(names_.lookup({*folder.parent->live, {home.name}}));
@@ -403,6 +424,22 @@ class Remaker {
     return removed;
   }
 
+  // A file that has been revoked and then renamed has its working capability at the new name.
+  Result<void> follow_revocation(Entry& past) {
+    const auto found = files_.find({past.serial, past.capability.object});
+    if (past.kind != EntryKind::file || found == files_.end()) return {};
+    const Capability& present = found->second;
+    if (present.grant != past.capability.grant ||
+        present.restricted(kRead) == past.capability.restricted(kRead))
+      return {};
+    Kernel& kernel = client_.session.kernel();
+    const auto working =
+        object::restrict(kernel, present, present.rights & past.capability.rights, client_.deadline());
+    if (!working && !spoils_one_name(working.error())) return fail(working.error());
+    if (working && !object::info(kernel, past.capability, client_.deadline())) past.capability = *working;
+    return {};
+  }
+
   Result<void> plan(Name& name, std::vector<NameChange>& changes) {
     const ListedEntry& past = name.past;
     std::optional<ListedEntry>& present = name.present;
@@ -425,6 +462,7 @@ class Remaker {
     // One link takes another's place in a single change, so the present one stays if that is refused.
     if (!is_in_place && present && present->kind == EntryKind::directory && (present->home || !is_link(past)))
       WICK_TRY(remove_tree(name.target()));
+    if (!is_in_place) WICK_TRY(follow_revocation(name.past));
     if (past.links >= kSeveralNames) {
       if (!is_in_place) present.reset();
       hard_links_[file_of(past)].push_back(name);
@@ -450,8 +488,18 @@ class Remaker {
   Result<Entry> make(const Name& name) {
     const Capability& into = *name.folder->live;
     if (!is_plain(name) &&
-        check_crossing(name.stored.directory, into, sequence_of(client_.login.file_pass.object)))
-      return put_name_back(name);
+        check_crossing(name.stored.directory, into, sequence_of(client_.login.file_pass.object))) {
+      Result<Entry> made = put_name_back(name);
+      if (made || made.error().code != Code::invalid) return made;
+      // A server of 0.5.0 can only restore it from its own name's history.
+      const bool is_own_place =
+          live_number(name.stored.directory.object) == into.object && name.stored.name == name.past.name;
+      if (const auto restored =
+              is_own_place ? progress_.note(names_.restore(name.target(), name.stored.version)) : made;
+          restored || !spoils_one_name(restored.error()))
+        return restored;
+      if (!needs_no_other_grant(name)) return made;
+    }
     if (needs_no_other_grant(name)) {
       const NameChange change = making(name.past);
       return WICK_TRY(progress_.note(names_.change(into, {&change, 1}))).at(0);
@@ -497,6 +545,10 @@ class Remaker {
       return {};
     };
     for (Name& each : names) {
+      if (first != nullptr && each.present && each.present->serial != first->present->serial) {
+        goes_ahead("restore", each.path());
+        each.present.reset();
+      }
       if (!each.present) WICK_TRY(progress_.pass_over(each.path(), link(each)));
       if (first == nullptr && each.present) first = &each;
     }
@@ -521,6 +573,7 @@ class Remaker {
   std::unordered_map<uint64_t, const Folder*> wanted_;
   std::map<uint64_t, Home> homes_;
   std::map<PlaceOfName, uint64_t> at_name_;
+  std::map<std::pair<uint64_t, uint64_t>, Capability> files_;  // Of the present, by serial and object.
   RemovedHomes removed_{client_};
   std::set<PlaceOfName> spared_;
   // The serials and objects of links that cannot be brought back, and so keep the names that they have.

@@ -43,14 +43,13 @@ Result<void> fill(const Client& client, const Capability& top, const StoredEntry
 Result<Entry> copy_removed_seal(const Client& client, const Entry& top, const StoredEntry& removal,
                                 const Target& copy) {
   Names names(client);
+  // It is named as an unfinished copy is, so that nothing restores or copies it.
   const Target plain{WICK_TRY(name_calls::resolve_parent(client, copy)),
-                     {fmt::format(".wick-unsealed-{:x}", client.session.loop().random_below(UINT64_MAX))}};
+                     {fmt::format(".sealing-{:016x}", client.session.loop().random_below(UINT32_MAX))}};
   const Entry made = WICK_TRY(names.mkdir(plain, {.mode = top.mode}));
   const Result<void> filled = fill(client, top.capability, removal, made.capability);
   Result<Entry> sealed = filled ? trees::seal(client, plain, copy) : fail(filled.error());
   WICK_TRY(names.remove_tree(plain));
-  // Otherwise `restore -r` would bring it back.
-  std::ignore = names.forget(plain);
   return sealed;
 }
 

@@ -16,12 +16,15 @@ constexpr Duration kLongestWaitToGiveBack = 1s;
 }  // namespace
 
 Entry StillTree::hold(const Target& tree, Entry top) {
-  // Whoever may roll a snapshot back reads it as its tree was. To anybody else it is a sealed tree.
-  if (is_frozen(top.capability.object) && tree.names.size() >= 2 && tree.names.end()[-2] == kShelfName) {
-    const auto directory = name_calls::resolve_directory(client_, tree.start,
-                                                         std::span(tree.names).first(tree.names.size() - 2));
-    if (auto held = directory ? SnapshotHold::take(client_, *directory, top.name) : fail(directory.error()))
+  const auto shelf = static_cast<size_t>(std::ranges::find(tree.names, kShelfName) - tree.names.begin());
+  if (is_frozen(top.capability.object) && shelf + 1 < tree.names.size()) {
+    const auto directory =
+        name_calls::resolve_directory(client_, tree.start, std::span(tree.names).first(shelf));
+    if (auto held = directory ? SnapshotHold::take(client_, *directory, tree.names[shelf + 1])
+                              : fail(directory.error()))
       held_.emplace(*std::move(held));
+    if (shelf + 2 < tree.names.size()) return top;
+    // Whoever may roll a snapshot back reads it as its tree was. To anybody else it is a sealed tree.
     const auto unsealed = directory ? unsealed_top(client_, *directory, top.name) : directory;
     top.sealed = !unsealed || !unsealed->same_object(top.capability);
     if (!top.sealed) top.capability = *unsealed;

@@ -23,14 +23,17 @@ constexpr Duration kDoubt = 2s;
 // Its second half may also be late, if a group was down.
 constexpr Duration kLongestMove = 1min;
 
+constexpr std::string_view kForgotten = "its history has been forgotten";
+
 class TreeAtTime {
  public:
   TreeAtTime(const Client& client, int64_t time, TreeProgress& progress, const TreeProgress::Report& remark)
       : client_(client), time_(time), progress_(progress), remark_(remark) {}
 
-  Result<void> read(const Capability& top) {
-    const Branch branch(top, ".");
-    WICK_TRY(read_below(branch));
+  // Things may have been moved from the tree to the one that is to be filled, if that is another.
+  Result<void> read(const Capability& top, const Capability& to_fill) {
+    WICK_TRY(read_below(Branch(top, ".")));
+    WICK_TRY(read_below(Branch(to_fill, ".")));
     for (std::vector<std::pair<uint64_t, std::string>> next{{top.object, "."}}; !next.empty();) {
       const auto [object, path] = std::move(next.back());
       next.pop_back();
@@ -56,16 +59,23 @@ class TreeAtTime {
   Result<std::set<PlaceOfName>> spare_strays() {
     std::set<PlaceOfName> strays;
     for (const auto& [identity, thing] : things_) {
-      if (thing.was_in_tree || !(has_gaps_ || was_under_way(thing))) continue;
       const auto is_late = [&](int64_t time) { return time > time_; };
-      const auto is_explained = [&](const Departure& each) {
-        return each.time > time_ && !directories_.at(each.from.first).gaps.contains(each.from.second);
+      const auto is_from_gap = [&](const Departure& each) {
+        return directories_.at(each.from.first).gaps.contains(each.from.second);
       };
+      const auto is_explained = [&](const Departure& each) {
+        return is_late(each.time) && !is_from_gap(each);
+      };
+      const bool may_be_stray =
+          has_lost_moves_ || was_under_way(thing) || std::ranges::any_of(thing.departures, is_from_gap);
+      if (thing.was_in_tree || !may_be_stray) continue;
       if (std::ranges::count_if(thing.arrivals, is_late) <=
           std::ranges::count_if(thing.departures, is_explained))
         continue;
       for (const PlaceOfName& place : thing.places) {
         const Directory& directory = directories_.at(place.first);
+        // Under 0.5.0, what has replaced a known version is taken for a save.
+        if (!thing.has_surely_moved && directory.known.contains(place.second)) continue;
         if (!directory.recent.contains(place.second) || directory.gaps.contains(place.second) ||
             !strays.insert(place).second)
           continue;
@@ -97,11 +107,13 @@ class TreeAtTime {
     std::vector<Departure> departures;
     std::set<PlaceOfName> places;  // Those that it has come to since the time.
     bool was_in_tree = false;
+    bool has_surely_moved = false;
   };
   struct Directory {
     std::string path;  // Where it was found.
     PastDirectory past;
     std::set<std::string> recent;  // Its present names that have changed since the time.
+    std::set<std::string> known;   // Those whose version of that time is on record.
     std::vector<Event> events;
     std::map<std::string, std::string_view> gaps;  // By name: why nobody knows.
     std::vector<std::string> close_calls;          // These moved away just before the time.
@@ -147,6 +159,7 @@ class TreeAtTime {
     const auto note_version = [&](const Identity& identity, const Entry& entry, bool is_moved_in) {
       if (entry.changed <= since()) return;
       Thing& thing = things_[identity];
+      thing.has_surely_moved |= is_moved_in;
       if (is_moved_in || entry.changed < bounds.kinds_since) thing.arrivals.push_back(entry.changed);
       if (entry.changed > time_) thing.places.emplace(capability.object, entry.name);
     };
@@ -171,7 +184,7 @@ class TreeAtTime {
         directory.gaps[entry.name] = "it may be a log that has grown since, which 0.5.0 did not record";
       return entry.changed <= time_;
     };
-    std::set<std::string> known;
+    std::set<std::string>& known = directory.known;
     const auto stood = [&](const ListedEntry& entry) {
       return decides(entry) && known.insert(entry.name).second;
     };
@@ -186,7 +199,7 @@ class TreeAtTime {
           directory.close_calls.push_back(entry.name);
         if (!ending.is_forgotten()) note_version(identity, entry, ending.is_moved_in());
       } else if (ending.is_forgotten()) {
-        if (!known.contains(entry.name)) directory.gaps[entry.name] = "its history has been forgotten";
+        if (!known.contains(entry.name)) directory.gaps[entry.name] = kForgotten;
       } else if (!ending.is_event()) {
         note_thing(entry, ending.is_moved_in());
         if (stood(entry)) directory.past.entries.push_back(std::move(entry));
@@ -257,6 +270,7 @@ class TreeAtTime {
       const auto found = things_.find(event.identity);
       if (found == things_.end() || !found->second.entry) {
         directory.gaps[event.entry.name] = "it has been moved out of the tree, or forgotten";
+        has_lost_moves_ = true;
         continue;
       }
       const Thing& thing = found->second;
@@ -277,8 +291,9 @@ class TreeAtTime {
       if (const auto found = things_.find(identity_of(entry)); found != things_.end())
         found->second.was_in_tree = true;
     }
-    has_gaps_ |= directory.fault || !directory.gaps.empty();
+    has_lost_moves_ |= directory.fault.has_value();
     for (const auto& [name, why] : directory.gaps) {
+      has_lost_moves_ |= why == kForgotten;
       directory.past.unknown.insert(name);
       WICK_TRY(leave(path, name, why));
     }
@@ -292,7 +307,7 @@ class TreeAtTime {
   TreeWalk walk_{client_};
   std::unordered_map<uint64_t, Directory> directories_;
   std::map<Identity, Thing> things_;
-  bool has_gaps_ = false;
+  bool has_lost_moves_ = false;  // Something may have left a name without a record that says where to.
 };
 
 // The directory to fill, for a tree that has no name now.
@@ -328,7 +343,7 @@ Result<RolledBack> trees::restore_at(const Client& client, const Target& tree, i
   TreeProgress progress(options.report);
   TreeAtTime past(client, time, progress, options.remark);
   const Capability& past_top = top.past.capability;
-  WICK_TRY(past.read(past_top));
+  WICK_TRY(past.read(past_top, is_in_place ? top.present->capability : past_top));
   if (!top.is_sure && WICK_TRY(past(past_top)).entries.empty())
     return fail(Code::not_found, "the history has no such directory at that time, so nothing was changed");
   if (!top.is_sure && !tree.names.empty() && options.remark)
@@ -337,11 +352,10 @@ Result<RolledBack> trees::restore_at(const Client& client, const Target& tree, i
   RemakeOptions how{
       .is_dry_run = options.is_dry_run, .tell = options.tell, .is_copy = options.to.has_value()};
   if (!options.to) how.path = tree;
-  if (is_in_place && top.present->capability.same_object(past_top)) {
-    how.spared = WICK_TRY(past.spare_strays());
-  } else if (!options.to && !name_calls::describe(client, past_top)) {
-    how.former_top = past_top;
-  }
+  if (is_in_place) how.spared = WICK_TRY(past.spare_strays());
+  if (!options.to && !name_calls::describe(client, past_top)) how.former_top = past_top;
+  if (is_in_place && !top.present->capability.same_object(past_top) && options.remark)
+    options.remark("another directory had this name then; this one gets its names, but keeps its own shares");
   const auto remake = [&](const std::optional<Capability>& into) -> Result<uint64_t> {
     const uint64_t changed =
         is_in_place ? WICK_TRY(remake_top(client, tree, *top.present, top.past.mode, progress, how)) : 0;

@@ -8,6 +8,26 @@
 namespace wick::directory {
 namespace {
 
+// A link's copy says only how its first change came about, and that may have been a rename. 0.5.0 did not say
+// even that.
+void note_later_removal(View& view, uint64_t directory, stored::Entry& link) {
+  constexpr int kMostKeys = 4096;
+  const std::string prefix = key::history_of(directory, {});
+  int keys = 0;
+  uint64_t latest = 0;
+  view.scan(prefix, prefix_end(prefix), [&](std::string_view /*key*/, std::string_view value) {
+    const auto past = parse_record<stored::PastEntry>(value);
+    const stored::Entry& ended = past.entry();
+    const bool had_d = past.ended_with_d() || past.ended_by().account() == kFounderAccount;
+    if (ended.serial() == link.serial() && ended.object() == link.object() && past.has_ended_by() && had_d &&
+        ended.version() >= std::max(latest, link.version())) {
+      latest = ended.version();
+      link.set_taken_by(past.ended_by().account());
+    }
+    return ++keys < kMostKeys;
+  });
+}
+
 Result<stored::PastEntry> read_here(View& view, NameGroup& names, const Capability& from,
                                     const proto::StoredEntry& wanted) {
   const stored::Directory directory =
@@ -25,6 +45,8 @@ Result<stored::PastEntry> read_here(View& view, NameGroup& names, const Capabili
     return fail(Code::not_found, "that version of " + quoted_name(wanted.name()) + " is no longer kept");
   stored::Entry& entry = *past.mutable_entry();
   if (directory.sealed()) restrict_entry(entry, kRead);
+  if (directory.has_as_of() && is_link_to_directory(entry) && !entry.sealed() && !entry.has_taken_by())
+    note_later_removal(view, live_number(from.object), entry);
   if (entry.home() && directory.has_as_of()) {
     entry.set_object(live_number(entry.object()));
     entry.set_generation(entry.generation() - directory.as_of().salt());
