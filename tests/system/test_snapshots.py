@@ -3,9 +3,11 @@
 import contextlib
 import errno
 import os
+import signal
+import subprocess
 import time
 
-from cluster import eventually, known_bug
+from cluster import eventually, known_bug, slow
 from mounts import MountTest, shell
 
 import wick
@@ -137,6 +139,28 @@ class Snapshots(MountTest):
         eventually(lambda: not (self.b / "scene").exists())
         self.w.create_snapshot(self.name, "monday")
         self.assertTrue({"scene", "final"} & set(os.listdir(self.b / ".snapshots/monday")))
+
+    @known_bug("a snapshot knows who removed a link only if that was the link's first change")
+    def test_a_link_that_the_founder_has_removed_stays_away_though_it_was_renamed(self):
+        user = {"WICK_LOGIN": self.cluster.text("user", "add", "bea")}
+        self.cluster.run("ln", self.name, "/users/bea/link")
+        self.cluster.run("snapshot", "create", "/", "mine", env=user)
+        self.cluster.run("mv", "/link", "/renamed", env=user)
+        self.cluster.run("rm", "/users/bea/renamed")
+        self.cluster.run("forget", "/renamed", env=user)
+        self.cluster.run("snapshot", "rollback", "/", "mine", env=user, status=1)
+
+    @slow
+    @known_bug("only the command renews the snapshot that an export borrows")
+    def test_an_export_outlasts_a_pause(self):
+        self.w.save(f"{self.name}/large", os.urandom(16 << 20))
+        with self.cluster.start("export", self.name, stdout=subprocess.PIPE) as export:
+            export.stdout.read(1)
+            export.send_signal(signal.SIGSTOP)
+            time.sleep(180)
+            export.send_signal(signal.SIGCONT)
+            export.stdout.read()
+        self.assertEqual(export.returncode, 0)
 
     def test_a_tree_as_it_was_at_a_time(self):
         before = self.listing(self.b)
