@@ -113,6 +113,17 @@ class GivenUpDrafts(MountTest):
         self.assertEqual(script(r"f.write(b'third\n'); f.close()"), "ok")
         self.assertEqual((self.b / "log").read_text(), "first\nsecond\nthird\n")
 
+    def test_nor_does_a_child_that_prints_or_another_programs_sync(self):
+        script = self.holder(self.a, "f = open('log', 'wb', 0); os.dup2(f.fileno(), 2); f.write(b'first ')")
+        self.assertEqual(script("os.fsync(f)"), "ok")
+        self.fill()
+        child = "subprocess.run(['/usr/bin/printf', 'second '], stdout=f, stderr=subprocess.DEVNULL)"
+        self.assertEqual(script(f"assert {child}.returncode == 1"), "ok")
+        self.assertEqual(Holder(self, self.a)("os.fsync(os.open('log', os.O_RDONLY))"), "EDQUOT")
+        self.make_room()
+        self.assertEqual(script("f.write(b'third'); f.close()"), "ok")
+        self.assertEqual((self.b / "log").read_text(), "first second third")
+
     def give_up_in_an_outage(self, name):
         (self.b / name).write_text("old")
         mount, folder = self.new_mount("w0", "--timeout", "5s")

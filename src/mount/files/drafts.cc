@@ -198,8 +198,17 @@ Result<void> Drafts::sync_under_lock(Inode& inode) {
 
 Result<void> Drafts::sync_handle(Inode& inode, uint64_t handle) {
   const Result<void> saved = sync_under_lock(inode);
-  Writing* writing = inode.writing.get();
-  if (writing == nullptr) return saved;
+  const std::shared_ptr<Writing> writing = inode.writing;
+  if (!writing) return saved;
+  // A writer that is told that there is no room may write its lines again. Anybody else leaves a log as it
+  // is.
+  if (!saved && may_pass(saved.error()) && !is_outage(saved.error()) &&
+      inode.write_handles.contains(handle)) {
+    writing->was_refused(saved.error());
+    const auto turn = take_turn(loop_, inode);
+    if (inode.writing == writing && writing->is(DraftState::changed))
+      failures_.spoil(inode, DraftState::failed, saved.error());
+  }
   if (!saved && writing->spoiled()) writing->losses.note_told(handle);
   return saved ? writing->losses.check_sync(handle) : saved;
 }
@@ -231,9 +240,7 @@ Result<void> Drafts::sync_in_turn(Inode& inode) {
     inode.writing->is_unseen = false;
   }
   const bool is_lasting = is_lasting_log(*inode.writing);
-  Result<void> published = finish(inode, [&](const Error& error) { return is_lasting && is_outage(error); });
-  if (!published) inode.writing->was_refused(published.error());
-  return published;
+  return finish(inode, [&](const Error&) { return is_lasting; });
 }
 
 Result<void> Drafts::publish_all(const Choice& chosen) {
