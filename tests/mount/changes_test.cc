@@ -124,5 +124,17 @@ TEST(Changes, RandomEditsApplyAsTheirCallsWould) {
   });
 }
 
+TEST(Changes, TheyTellWhereTheNextWrittenByteIs) {
+  mount::Changes changes(1000);
+  changes.write(1000, 100, 10);
+  EXPECT_EQ(changes.next_written(0), 100);
+  EXPECT_EQ(changes.next_written(109), 109);
+  EXPECT_EQ(changes.next_written(110), UINT64_MAX);
+  changes.append(1000);
+  EXPECT_EQ(changes.next_written(110), 1000);
+  changes.resize(1010, 0);
+  EXPECT_EQ(changes.next_written(5), 5);
+}
+
 }  // namespace
 }  // namespace wick::test

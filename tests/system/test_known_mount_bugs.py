@@ -85,3 +85,8 @@ class KnownMountBugs(MountTest):
                 theirs.write("there\n")
             os.fsync(log.fileno())
             self.assertEqual(follower("f.read()"), "ok")
+
+    @known_bug("a file's holes count as used space")
+    def test_a_hole_takes_no_blocks(self):
+        shell("echo start > volume; truncate -s 64M volume", self.a)
+        self.assertLess((self.b / "volume").stat().st_blocks * 512, 1 << 20)

@@ -72,6 +72,14 @@ class GivenUpDrafts(MountTest):
             self.holder(self.b, "f = open('lock', 'a'); fcntl.flock(f, fcntl.LOCK_EX)")
             self.assertEqual(job.communicate(b"\n")[0], b"refused\n")
 
+    def test_a_readers_lock_leaves_a_killed_writers_half_held(self):
+        (self.a / "old").write_text("good")
+        done = self.job("""for name in old new; do
+            bash -c "exec > $name; echo half; kill -9 \\$\\$" || :
+            flock -s $name cat $name; done; false""", status=1)
+        self.assertEqual(done.stdout, b"half\nhalf\n")
+        self.assertEqual({each.name: each.read_text() for each in self.b.iterdir()}, {"old": "good"})
+
     def test_a_lost_locks_close_leaves_another_programs_lines_alone(self):
         (self.b / "log").write_text("first\n")
         mount, folder = self.new_mount("w0")
@@ -124,11 +132,11 @@ class GivenUpDrafts(MountTest):
         self.assertEqual(script("f.write(b'third'); f.close()"), "ok")
         self.assertEqual((self.b / "log").read_text(), "first second third")
 
-    def give_up_in_an_outage(self, name):
-        (self.b / name).write_text("old")
+    def give_up_in_an_outage(self, name, old=b"old", mode="wb", place=0):
+        (self.b / name).write_bytes(old)
         mount, folder = self.new_mount("w0", "--timeout", "5s")
         mount.statuses.append(123)
-        writer = self.holder(folder, f"f = open('{name}', 'wb', 0); f.write(b'new')")
+        writer = self.holder(folder, f"f = open('{name}', '{mode}', 0); f.seek({place}); f.write(b'new')")
         self.cluster.run("fault", "partition", "w0")
         self.addCleanup(self.cluster.run, "fault", "heal")
         self.assertEqual(writer("f.close()"), "ETIMEDOUT")
@@ -151,3 +159,9 @@ class GivenUpDrafts(MountTest):
         self.cluster.run("fault", "heal")
         eventually(lambda: not self.local_copies(name))
         self.assertEqual(self.unfinished(name), [b"new"])
+
+    def test_the_copy_of_a_large_files_edit_has_only_what_is_near_it(self):
+        name = self.new_name()
+        self.give_up_in_an_outage(name, b"." * (3 << 20), "r+b", (1 << 20) + 1)
+        wanted = (b".new".ljust(256 << 10, b".")).rjust(1280 << 10, b"\0").ljust(3 << 20, b"\0")
+        eventually(lambda: [copy.read_bytes() == wanted for copy in self.local_copies(name)] == [True])

@@ -37,6 +37,14 @@ void Changes::cut(uint64_t size) {
   if (!written_.empty()) written_.rbegin()->second = std::min(written_.rbegin()->second, size);
 }
 
+uint64_t Changes::next_written(uint64_t offset) const {
+  if (replace_) return offset;
+  auto range = written_.upper_bound(offset);
+  if (range != written_.begin() && std::prev(range)->second > offset) --range;
+  return std::max(offset,
+                  std::min(range == written_.end() ? UINT64_MAX : range->first, tail_.value_or(UINT64_MAX)));
+}
+
 void Changes::write(uint64_t size, uint64_t offset, uint64_t length) {
   edit_ = true;
   overwrite_ |= offset < size;

@@ -31,6 +31,8 @@ class Changes {
   bool only_append() const { return !replace_ && !edit_; }
   // No byte has been overwritten or cut off.
   bool only_grow() const { return !replace_ && !overwrite_; }
+  // The first offset from this one on that may have been written, or UINT64_MAX.
+  uint64_t next_written(uint64_t offset) const;
   uint64_t base_size() const { return base_size_; }
 
   // A new draft, of the base with these changes, whose bytes are in `own`. Blocks.

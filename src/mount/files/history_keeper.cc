@@ -16,6 +16,9 @@ constexpr long kMostWaiting = 1024;
 constexpr Duration kRetryPause = 1s;
 // For a chunk of an interim copy. Once one has not come, the rest are taken only if this machine has them.
 constexpr Duration kPatienceWithChunk = 1s;
+// Of a larger file such a copy has only the chunks that were written, or a program that kept trying would
+// fill this disk too.
+constexpr uint64_t kLargestCopiedWhole = 1 << 20;
 
 constexpr std::string_view kAwaited = "what was written will be in `wick history` once the servers have it";
 
@@ -74,6 +77,7 @@ struct HistoryKeeper::Case {
     std::shared_ptr<Draft> draft;
     std::shared_ptr<void> hold;
     std::vector<Home> homes;
+    Changes changes;
     uint64_t unsaved_from = 0;
     bool is_partial = false;
     bool is_homeless = false;  // Every one of those directories has been removed or revoked.
@@ -132,6 +136,15 @@ struct HistoryKeeper::Case {
     const uint64_t from =
         work.is_partial || work.is_homeless ? 0 : std::min(work.unsaved_from, draft->size());
     bool has_gaps = false;
+    bool is_sparse = false;
+    const auto next = [&](uint64_t offset) {
+      if (!is_interim || draft->size() <= kLargestCopiedWhole || from + offset >= draft->size())
+        return offset;
+      const uint64_t written = work.changes.next_written(from + offset);
+      const uint64_t start = std::max(from + offset, written - written % files::kChunkSize) - from;
+      is_sparse |= start > offset;
+      return start;
+    };
     const auto read = [&](uint64_t offset) {
       offset += from;
       const size_t size = std::min(files::kChunkSize - offset % files::kChunkSize, draft->size() - offset);
@@ -140,10 +153,12 @@ struct HistoryKeeper::Case {
       has_gaps |= !bytes;
       return bytes ? *bytes : Bytes(std::string(size, '\0'));
     };
-    const Result<std::string> path = resorts.keep_copy({work.entry.name, draft->size() - from, read});
+    const Result<std::string> path = resorts.keep_copy({work.entry.name, draft->size() - from, next, read});
     if (!path) return {"", path.error().message};
-    return {*path, fmt::format("what was {} is in {}{}", from > 0 ? "added" : "written", quoted_name(*path),
-                               has_gaps ? ", with zeros for the parts that could not be read" : "")};
+    return {
+        *path,
+        fmt::format("what was {} is in {}{}", from > 0 ? "added" : "written", quoted_name(*path),
+                    has_gaps || is_sparse ? ", with zeros for the parts that were left on the servers" : "")};
   }
 
   // The mount may end before the servers are back, so it does not wait for them with the only copy in memory.
@@ -200,6 +215,7 @@ void HistoryKeeper::keep(const Inode& inode) {
                      .draft = writing.draft,
                      .hold = writing.hold,
                      .homes = homes_of(writing.spoiled_at(), client_.login.root),
+                     .changes = writing.changes(),
                      .unsaved_from = writing.changes().only_grow() ? writing.changes().base_size() : 0};
   work.entry.name = writing.spoiled_at().name;
   // A job may change no name after its end.

@@ -17,6 +17,8 @@ namespace wick::mount {
 struct LocalCopy {
   std::string name;
   uint64_t size = 0;
+  // The first offset from this one on that is worth reading. The rest is left as zeros.
+  std::function<uint64_t(uint64_t offset)> next;
   std::function<Bytes(uint64_t offset)> read;  // Gives at least a byte. Blocks.
 };
 

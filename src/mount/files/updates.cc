@@ -234,6 +234,9 @@ Result<void> name_new_file(Core& core, Inode& inode) {
     return {};
   // Any other lock would be on a number that no other opener of the name will ever have.
   if (inode.writing->is_given_up()) return fail(Code::io, "its first version could not be saved");
+  // A killed writer's half stays held under a reader's lock. Its task fails if another machine makes the
+  // name.
+  if (inode.writing->is(DraftState::held) && inode.entry.size > 0) return {};
   if (inode.writing->handles == 0) core.drafts.stop_holding(inode);
   if (inode.entry.version != 0 || !inode.writing || inode.writing->is(DraftState::saved)) return {};
   if (inode.writing->spoiled()) return fail(inode.writing->failure());
@@ -387,11 +390,6 @@ Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
     std::erase_if(readers,
                   [&](const InodeRef& each) { return each->serial != locked.serial || each->handles == 0; });
     for (const InodeRef& each : readers) {
-      if (each->writing && each->writing->is(DraftState::held)) {
-        core.drafts.wait_for_releases();
-        const auto turn = take_turn(core.loop, *each);
-        core.drafts.stop_holding(*each);
-      }
       if (each->unpublished() && each->writing->is_private() && !each->writing->lost_lock)
         WICK_TRY(core.drafts.sync(*each));
       if (each->writing && each->writing->is(DraftState::saved)) each->writing->is_unseen = false;

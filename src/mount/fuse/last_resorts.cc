@@ -32,13 +32,13 @@ Result<std::string> keep_local_copy(LinuxLoop& loop, const LocalCopy& wanted) {
   if (mkdtemp(folder.data()) == nullptr) return system_error("cannot make a folder in /var/tmp");
   std::filesystem::path path = std::filesystem::path(folder) / wanted.name;
   std::ofstream copy(path, std::ios::binary);
-  for (uint64_t offset = 0; offset < wanted.size && copy;) {
+  for (uint64_t offset = wanted.next(0); offset < wanted.size && copy;) {
     const Bytes bytes = wanted.read(offset);
     loop.offload([&] {
       if (bytes.view().find_first_not_of('\0') != std::string_view::npos)
         copy.seekp(static_cast<std::streamoff>(offset)) << bytes.view();
     });
-    offset += bytes.size();
+    offset = wanted.next(offset + bytes.size());
   }
   copy.close();
   std::error_code error;
