@@ -50,6 +50,7 @@ struct Share {
 struct Figures {
   double useful = 0;  // As a share of what the link can deliver at that loss.
   double least = 0;   // The least reader's bytes, against an even share.
+  double least_finished = 0;
   Duration small_p99{};
   Duration listing_p50{};  // A reply of 12 KiB.
   double drops = 0;        // This and the next are for each tile.
@@ -159,7 +160,10 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
     });
     double bytes = 0;
     double spread = 0;
+    double least_finished = shares_.front().finished;
     for (const Share& share : shares_) {
+      // A reader that stalls late would still get its tiles' earlier time.
+      least_finished = std::min(least_finished, share.finished);
       bytes += share.finished;
       spread += share.spread;
     }
@@ -167,6 +171,7 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
     Figures figures;
     figures.useful = bytes / seconds / crowd.uplink.bytes_per_second / (1 - crowd.loss);
     figures.least = std::ranges::min(shares_, {}, &Share::spread).spread / spread * crowd.readers;
+    figures.least_finished = least_finished / bytes * crowd.readers;
     figures.small_p99 = small.empty() ? kMeasured : small[small.size() * 99 / 100];
     figures.listing_p50 = listings.empty() ? kMeasured : listings[listings.size() / 2];
     figures.drops = counts["uplink_drops_total"] * kTile / bytes;
@@ -185,6 +190,7 @@ class FullLink : public ::testing::TestWithParam<uint64_t> {
   static void expect_full_and_fair(const Figures& figures, double useful, Duration small_p99) {
     EXPECT_GT(figures.useful, useful);
     EXPECT_GT(figures.least, 0.7);
+    EXPECT_GT(figures.least_finished, 0.4);
     EXPECT_LT(figures.small_p99, small_p99);
     EXPECT_EQ(figures.given_up, 0);
   }
