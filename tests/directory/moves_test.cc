@@ -162,5 +162,22 @@ TEST(Moves, SoDoAThousandFromOneFolderToOneOther) {
   EXPECT_LT(time_to_publish([](size_t, bool done) { return done ? "/show/done" : "/scratch/work"; }), 1s);
 }
 
+TEST(MovesAcrossGroups, AFoldersTimeStaysOnceTheMoveHasReturned) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability one = names.make("/one");
+    Capability other = one;
+    for (int count = 0; group_holding(other) == group_holding(one); ++count)
+      other = names.make("/" + std::to_string(count));
+    must(names.write({one, {"f"}}, "x"));
+    must(names.rename({one, {"f"}}, {other, {"f"}}));
+    const auto times = [&] {
+      return std::pair(must(names.directory_time(one)), must(names.directory_time(other)));
+    };
+    const auto at_once = times();
+    cluster.loop().sleep_for(2s);
+    EXPECT_EQ(times(), at_once);
+  });
+}
+
 }  // namespace
 }  // namespace wick::test

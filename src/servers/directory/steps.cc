@@ -156,10 +156,13 @@ void Steps::finish(const Step& step, bool commit) {
   WICK_CHECK(hold != held.end());
   held.erase(hold);
   if (commit && !step.has_create()) {
+    const int64_t time_shown = subject.directory.modified();
     WICK_CHECK(perform(step, subject).has_value());
-  } else {
-    store(step, subject);
+    if (step.name().empty() || !has_kinds_of_change(format_)) return;
+    // The hold has set the time, and the caller may have seen that since.
+    subject.directory.set_modified(time_shown);
   }
+  store(step, subject);
 }
 
 Result<void> Steps::perform(const Step& step, Subject& subject) {
