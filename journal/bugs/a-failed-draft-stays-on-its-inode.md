@@ -10,7 +10,7 @@ Outside tests of outages, full disks, kills and lost locks found these on a work
 | A daemon's lines went nowhere, and its `fsync` succeeded | A lost lock's close gave up the shared draft, which went on taking writes, and the next lock cleared the error | That close spares others' lines. Such a draft refuses writes, its log is revived, and each handle keeps the error |
 | `tool > t && mv t result` emptied `result` | The save failed as the tool exited, and the name showed its older version | The file cannot be renamed or linked until it is saved |
 | A child's close on full disks ended its parent's log | Only an outage was outlasted there | Any passing error is, unless a writer is told of it |
-| So did another program's `sync`, or a child that printed to `> log 2>&1` | Whoever heard the error counted as the log's writer | Only its opener or an appender does |
+| So did another program's `sync`, or a child that printed to `> log 2>&1` | Whoever heard the error counted as the log's writer | Only an appender or its opener's last close does |
 | An unmount in an outage dropped drafts | The local copy came only after the history had refused | It is written before any wait, and removed afterwards. At first it had all of a large file, for each failed edit |
 
 [The design](../given-up-drafts.md) has the options. It costs a set of handles for each draft, and local disk while the servers are away or full.

@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
 
@@ -112,6 +112,16 @@ class GivenUpDrafts(MountTest):
         shell(f"echo again > {name}; mv {name} result", self.a)
         self.assertEqual((self.b / "result").read_text(), "again\n")
 
+    @known_bug("the folder around a file whose save has failed can be moved into place")
+    def test_nor_is_its_folder(self):
+        name = self.new_name()
+        shell(f"mkdir temporary; touch temporary/{name}", self.a)
+        self.fill()
+        writer = self.holder(self.a, f"f = open('temporary/{name}', 'wb', 0); f.write(b'new')")
+        self.assertEqual(writer("f.close()"), "EDQUOT")
+        self.make_room()
+        self.assertRaises(OSError, os.rename, self.a / "temporary", self.a / "result")
+
     def test_a_childs_close_does_not_end_a_log_that_has_no_room(self):
         (self.a / "log").write_text("first\n")
         script = self.holder(self.a, "f = open('log', 'ab', 0)")
@@ -127,6 +137,7 @@ class GivenUpDrafts(MountTest):
         self.fill()
         child = "subprocess.run(['/usr/bin/printf', 'second '], stdout=f, stderr=subprocess.DEVNULL)"
         self.assertEqual(script(f"assert {child}.returncode == 1"), "ok")
+        self.assertEqual(script("os.close(os.dup(2))"), "EDQUOT")
         self.assertEqual(Holder(self, self.a)("os.fsync(os.open('log', os.O_RDONLY))"), "EDQUOT")
         self.make_room()
         self.assertEqual(script("f.write(b'third'); f.close()"), "ok")

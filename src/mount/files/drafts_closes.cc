@@ -43,8 +43,10 @@ Result<void> Drafts::close_copy(Inode& inode, pid_t thread) {
   const auto tells_a_writer = [&] {
     const Closer closer = processes_.closer(thread);
     const auto is_closers = [&](pid_t each) { return processes_.process_of(each) == closer.process; };
-    // A log that is not appended to could never go on again.
-    if (!is_opener && writing->is_log && !writing->openers.any_appends()) return false;
+    // A log that is not appended to could never go on again, so only its opener's last close ends it.
+    if (writing->is_log && !writing->openers.any_appends() &&
+        (!is_opener || processes_.any_descriptor_writes_to(thread, inode.number)))
+      return false;
     return closer.stage == Closer::Stage::running &&
            (is_opener || std::ranges::any_of(writing->losses.writing_threads(), is_closers));
   };
