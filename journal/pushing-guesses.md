@@ -99,3 +99,10 @@ These are single runs of `bench/frames/run.py --shape pool --clean --frames 9 --
 | **16 chunks, within a ration, and not for a scan** | 66,600 | 51,900 | 51,700 | 10.5 |
 
 The core-seconds are mostly noise. Without the ration, one stray fault in a large cached file would copy 4 MiB. The first version also swept for a scan, which hid the stream from the node, and so took 816 requests for 40 MiB.
+
+## What was deleted
+
+Linux's windows were turned off by the preloaded library's `mmap`, with three system calls that the program had not made. That [killed confined programs](bugs/the-librarys-own-calls.md), and only the mapping's own process can give such advice.
+So the wrapper is gone, and with it the mount's own reading around and the sweeps, which worked only in such mappings. Pushes into pages that were refused stay. [The patch](reading-around.patch) brings the rest back.
+
+The cost was not measured again. By the tables above, a mixed shot goes from 78,100 requests of FUSE to about 90,000 or more, and one in which all frames map from 66,600 to about 90,300.

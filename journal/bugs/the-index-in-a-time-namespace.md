@@ -7,8 +7,6 @@
 **Fix.** The index says at what real time the node's boot clock was 0, and each answer compares that with the caller's clocks. A lag shortens the lease, and from 20 ms on the call goes to the mount.
 Comparing `/proc/self/ns/time` once would have missed a process that forks into another namespace, or is restored in one.
 
-A job's process also maps the index as it starts, since that takes a descriptor for a moment, which [another thread could meet](the-librarys-reads.md).
-
-**Cost.** One more reading of a clock for each answer, and six system calls at each start of a program in a job. After the real clock is set, the index rests until the next renewal.
+**Cost.** One more reading of a clock for each answer. After the real clock is set, the index rests until the next renewal.
 
 **Test.** `test_a_program_whose_boot_clock_is_behind_takes_no_old_answer`, in `tests/system/test_desk_index.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A tile that the node has cached takes a request of FUSE again, or two by stdio.
 
-**Tests.** `test_a_read_takes_no_descriptor`, `test_a_read_makes_no_other_system_call` and `test_a_cancelled_thread_ends_at_its_next_read`, in `tests/system/test_job_reads.py`.
+**Tests.** `test_a_read_takes_no_descriptor`, `test_a_read_or_a_mapping_makes_no_other_system_call` and `test_a_cancelled_thread_ends_at_its_next_read`, in `tests/system/test_job_reads.py`.

@@ -8,8 +8,6 @@
 // ended. Until it has checked that, whatever it has read may be garbage. Any doubt sends the call to FUSE.
 #pragma once
 
-#include <linux/ioctl.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -35,9 +33,6 @@ inline constexpr char kBeforeJobPage = ':';
 
 // A workstation's mount has an index of its own, and gives this as an extended attribute of any folder.
 inline constexpr const char* kOfferAttribute = "user.wick.index";
-// An `ioctl` for a file that has just been mapped. If it succeeds, the mount will read around each fault, so
-// Linux need not.
-inline constexpr unsigned kTellOfMapping = _IO('W', 0xe9);
 struct IndexOffer {
   std::array<char, 48> path;  // In /proc, so in another pid namespace it is some other file.
   uint64_t device;

@@ -15,7 +15,6 @@
 #include <cstdio>
 
 #include "preload/answers.h"
-#include "preload/mapping_advice.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
 #include "protocol/saving.h"
@@ -38,8 +37,6 @@ struct Next {
 [[gnu::constructor]] void start() {
   const int saved = errno;
   job_view.read_mount_list();
-  // Mapping the index takes a descriptor for a moment, which no other thread can meet yet.
-  if (!kOnDesk) job_view.prepare();
   errno = saved;
 }
 
@@ -276,19 +273,8 @@ int isatty(int descriptor) noexcept {
 }
 
 #ifndef WICK_ON_DESK
-// Reads are not answered here, since that would take descriptors and system calls of the library's own. See
+// Reads and mappings are left alone, since a program could tell the library's system calls from its own. See
 // journal/store-of-pages.md.
-void* mmap(void* at, size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
-  WICK_NEXT(mmap);
-  return advise_on_mapping((*next)(at, size, protection, flags, descriptor, offset), size, protection, flags,
-                           descriptor);
-}
-void* mmap64(void* at, size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
-  WICK_NEXT(mmap64);
-  return advise_on_mapping((*next)(at, size, protection, flags, descriptor, offset), size, protection, flags,
-                           descriptor);
-}
-
 int fseek(FILE* stream, long offset, int whence) {
   WICK_NEXT(fseek);
   return after_seek(stream, (*next)(stream, offset, whence));

@@ -64,6 +64,7 @@ CONFINED = r"""
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <stdio.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -75,12 +76,34 @@ int main(void) {
   FILE *stream = fopen("texture", "r");
   fgetc(stream);
   struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), ALLOW(SYS_read), ALLOW(SYS_pread64),
-                                ALLOW(SYS_write), ALLOW(SYS_exit_group), GIVE(SECCOMP_RET_KILL_PROCESS)};
+                                ALLOW(SYS_mmap), ALLOW(SYS_write), ALLOW(SYS_exit_group),
+                                GIVE(SECCOMP_RET_KILL_PROCESS)};
   struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
   if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) return 3;
   long sum = read(file, block, sizeof block) + pread(file, block, sizeof block, 500000);
   sum += fread(block, 1, sizeof block, stream);
+  sum += mmap(0, 4 << 20, PROT_READ, MAP_PRIVATE, file, 0) == MAP_FAILED;
   _exit(sum != 3 * sizeof block || write(1, "alive", 5) != 5);
+}
+"""
+
+# It starts itself again, under a filter that forbids calls which neither it nor the loader makes.
+STARTED_CONFINED = r"""
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <stdio.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#define GIVE(verdict) BPF_STMT(BPF_RET | BPF_K, verdict)
+#define FORBID(call) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1), GIVE(SECCOMP_RET_KILL_PROCESS)
+int main(int count, char **words) {
+  if (count > 1) _exit(write(1, "alive", 5) != 5);
+  struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), FORBID(SYS_statx), FORBID(SYS_getuid),
+                                FORBID(SYS_getgid), GIVE(SECCOMP_RET_ALLOW)};
+  struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
+  if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) return 3;
+  return execl(words[0], words[0], "again", NULL);
 }
 """
 
@@ -160,8 +183,11 @@ class JobReads(unittest.TestCase):
         for _ in range(3):
             self.assertEqual(self.output_of(BESIDE_DUP2), "0 wrong, 0 lost")
 
-    def test_a_read_makes_no_other_system_call(self):
+    def test_a_read_or_a_mapping_makes_no_other_system_call(self):
         self.assertEqual(self.output_of(CONFINED), "alive")
+
+    def test_a_program_that_names_no_file_does_not_look_for_the_index(self):
+        self.assertEqual(self.output_of(STARTED_CONFINED), "alive")
 
     def test_a_cancelled_thread_ends_at_its_next_read(self):
         self.assertEqual(self.output_of(CANCELLED), "16 reads")
@@ -208,6 +234,9 @@ class JobReads(unittest.TestCase):
         ask = self.start_reader()
         self.start_job()(f"tile(os.open('texture', os.O_RDONLY), {12 * MB})")
         self.cluster.run("cap", "revoke", f"{self.folder}/texture")
+        self.assertIsInstance(ask(f"tile(f, {12 * MB})"), str)
+        later = self.start_job()
+        self.assertEqual(later("tiles(os.open('texture', os.O_RDONLY), 480)"), tiles_of(self.data, 480))
         self.assertIsInstance(ask(f"tile(f, {12 * MB})"), str)
 
     def test_so_does_the_end_of_a_share_while_the_files_owner_reads_on(self):

@@ -64,24 +64,6 @@ class FramesTest(ClusterTest):
         return ask
 
 
-class SweptTiles(FramesTest):
-    shape = {"processors": 1}
-
-    def test_a_fault_brings_the_cached_tiles_around_it(self) -> None:
-        def takes_few_requests() -> bool:
-            ask = self.start_frame()
-            requests = self.count("mount_requests_total")
-            self.assertEqual(ask("tiles(mapped('texture'))"), tiles_of(self.data))
-            ask.end()
-            return bool(self.count("mount_requests_total") - requests < TILES // 2)
-
-        earlier = self.start_frame()
-        self.assertEqual(earlier("preads(os.open('texture', os.O_RDONLY))"), tiles_of(self.data))
-        earlier.end()
-        # Nothing is pushed while a lease has lapsed, as it may on a busy machine.
-        eventually(takes_few_requests)
-
-
 class PushedTiles(FramesTest):
     shape = {"processors": 3, "slots": 1}
 
@@ -93,7 +75,11 @@ class PushedTiles(FramesTest):
         return ask
 
     def start_follower(self, has_the_tiles=False):
-        """Two other frames have read all the tiles, and it has read 50 and been pushed more."""
+        """Two other frames have read all the tiles, and it has read 150.
+
+        Pushes go only into refused windows, and a tile lies in the window of the 227th before it. A node that
+        has the tiles guesses further ahead than that, so its first pushes may come later.
+        """
         leaders = [self.start_frame() for _ in range(3 if has_the_tiles else 2)]
         for leader in leaders:
             self.assertEqual(leader("preads(os.open('texture', os.O_RDONLY))"), tiles_of(self.data))
@@ -101,22 +87,10 @@ class PushedTiles(FramesTest):
             leaders[0].end()
         pushed = self.count("prefetch_tiles_pushed_total")
         ask = self.start_mapper()
-        self.assertEqual(ask("tiles(texture, 0, 50)"), tiles_of(self.data, 0, 50))
-        eventually(lambda: self.count("prefetch_tiles_pushed_total") > pushed + 50)
+        self.assertEqual(ask("tiles(texture, 0, 150)"), tiles_of(self.data, 0, 150))
+        if not has_the_tiles:
+            eventually(lambda: self.count("prefetch_tiles_pushed_total") > pushed + 10)
         return ask
-
-    def test_linux_no_longer_reads_around_the_faults(self):
-        ask = self.start_mapper()
-        declined = self.count("prefetch_guesses_declined_total")
-        self.assertEqual(ask("tiles(texture)"), tiles_of(self.data))
-        self.assertEqual(self.count("prefetch_guesses_declined_total"), declined)
-
-    def test_nor_does_it_for_a_file_of_which_the_node_has_scattered_parts(self):
-        ask = self.start_frame()
-        self.assertEqual(ask("preads(os.open('texture', os.O_RDONLY))"), tiles_of(self.data))
-        declined = self.count("prefetch_guesses_declined_total")
-        self.assertEqual(ask("tiles(mapped('texture'))"), tiles_of(self.data))
-        self.assertEqual(self.count("prefetch_guesses_declined_total"), declined)
 
     def test_a_scan_of_such_a_mapping_is_not_read_page_by_page(self):
         ask = self.start_mapper()
@@ -132,18 +106,14 @@ class PushedTiles(FramesTest):
         self.addCleanup(self.cluster.run, "fault", "heal")
         self.assertEqual(ask(f"pages_after_advice(file, {SIZE // 2})"), [1] * 16)
 
-    def test_pushes_keep_up_with_reads_that_they_hide(self):
-        pushed = self.count("prefetch_tiles_pushed_total")
+    def test_pushed_tiles_have_the_right_bytes(self):
         ask = self.start_follower()
-        for first in range(50, 400, 50):
-            end = first + 50
-            self.assertEqual(ask(f"tiles(texture, {first}, {end})"), tiles_of(self.data, first, end))
-            eventually(lambda: self.count("prefetch_tiles_pushed_total") > pushed + first)
+        self.assertEqual(ask("tiles(texture, 150)"), tiles_of(self.data, 150))
 
     def test_no_push_undoes_the_jobs_own_write(self):
         ask = self.start_follower()
         ask(f"os.pwrite(os.open('texture', os.O_WRONLY), bytes({SIZE}), 0)")
-        self.assertEqual(ask("tiles(texture, 50)"), tiles_of(bytes(SIZE), 50))
+        self.assertEqual(ask("tiles(texture, 150)"), tiles_of(bytes(SIZE), 150))
 
     def test_nothing_is_pushed_after_a_revocation(self):
         ask = self.start_follower(has_the_tiles=True)

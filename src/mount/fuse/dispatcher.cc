@@ -548,7 +548,6 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       std::memcpy(&news, input, sizeof news);
       return start_even_if_fenced(raw, hear_of_instance, inode_at(raw, id), news);
     }
-    if (call == preload::kTellOfMapping) return start(raw, hear_of_mapping, inode_at(raw, id));
     if (call == kSaveEverything) return start(raw, save_everything);
     if (call == kConfirmLocks) return start_even_if_fenced(raw, confirm_locks, inode_at(raw, id));
     if ((call & ~kFlockBits) == kLockFolder && inode_at(raw, id)->directory)

@@ -28,31 +28,15 @@ bool may_be_filled(const Inode& inode) {
   return is_plainly_saved(inode) && !inode.superseded && !inode.was_locked && !inode.shown_size;
 }
 
-Result<void> hear_of_mapping(Tree& tree, Request& request, const InodeRef& inode) {
-  if (!may_be_filled(*inode) || !tree.inputs.reads_around(*inode)) return request.refuse(ENOTTY);
-  // Only a trial shows whether Linux lets pages be filled.
-  PageFills& fills = tree.kernel_cache.fills();
-  if (!fills.have_worked()) fills.push({});
-  if (!fills.have_worked()) return request.refuse(ENOTTY);
-  request.answer_with(fuse_ioctl_out{});
-  return {};
-}
-
 Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode, files::Extent read) {
   if (is_plainly_saved(*inode) && tree.inputs.declines(request.thread(), *inode, read))
     return request.refuse(EAGAIN);
-  // A sweep would hide from the node that the job is scanning the file.
-  const bool is_scattered =
-      inode->chunks_read && read.begin > 0 && !inode->chunks_read->overlaps({read.begin - 1, read.begin});
-  bool is_answered = false;
   if (may_be_filled(*inode) && tree.kernel_cache.fills().possible()) {
     const LinuxGuesses::Wider wider = tree.inputs.widen(request.thread(), *inode, read);
-    is_answered =
-        wider.pages.size() > read.size() && answer_with_fill(tree, request, *inode, read.begin, wider);
+    if (wider.pages.size() > read.size() && answer_with_fill(tree, request, *inode, read.begin, wider))
+      return {};
   }
-  if (!is_answered) WICK_TRY(read_file(tree, request, inode, read.begin, read.size()));
-  if (is_scattered) tree.inputs.sweep_around(*inode, read);
-  return {};
+  return read_file(tree, request, inode, read.begin, read.size());
 }
 
 }  // namespace wick::mount

@@ -9,8 +9,6 @@ namespace wick::mount {
 // `PageFills::outwait`.
 bool may_be_filled(const Inode& inode);
 
-// For `preload::kTellOfMapping`.
-Result<void> hear_of_mapping(Tree& tree, Request& request, const InodeRef& inode);
 Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode, files::Extent read);
 
 }  // namespace wick::mount

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <map>
-#include <unordered_set>
 #include <vector>
 
 #include "client/files/extent.h"
@@ -32,10 +31,8 @@ class ChunkSet {
     });
   }
 
-  std::map<uint64_t, Visit> visits;    // By chunk.
-  std::vector<uint64_t> given;         // The chunks that Linux was given ahead, whose reads cannot be seen.
-  std::unordered_set<uint64_t> swept;  // Those whose cached leaves have been pushed, which hides reads too.
-  bool is_read_around = false;         // By the mount, since Linux has been told not to.
+  std::map<uint64_t, Visit> visits;  // By chunk.
+  std::vector<uint64_t> given;       // The chunks that Linux was given ahead, whose reads cannot be seen.
   bool is_program = false;
 };
 

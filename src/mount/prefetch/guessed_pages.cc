@@ -18,9 +18,6 @@ constexpr size_t kMostGuesses = 4096;
 // A fault's own fill waits behind so many.
 constexpr size_t kFillsInABatch = 32;
 constexpr uint64_t kBytesInABatch = 512 << 10;
-constexpr uint64_t kChunksSweptTogether = 16;
-// Pushing so much costs about what a fault does, so wrong sweeps at most double that.
-constexpr int64_t kBytesSweptForAFault = 64 << 10;
 constexpr Duration kPatience = 20ms;
 
 bool is_signpost(uint64_t object, uint64_t chunk) { return (object + chunk) % kChunksForASignpost == 0; }
@@ -58,29 +55,6 @@ void GuessedPages::note_guess(const files::OpenFile& file, uint64_t chunk, files
   wake_pusher();
 }
 
-void GuessedPages::sweep_around(Inode& file, Extent read) {
-  if (!file.chunks_read || !file.chunks_read->is_read_around || !can_push()) return;
-  const auto saved = files::OpenFile::from(file.entry.file());
-  if (!saved) return;
-  const files::ChunkCache& chunks = client_.session.file_cache().chunks;
-  ChunkSet& seen = *file.chunks_read;
-  bytes_to_sweep_ += kBytesSweptForAFault;
-  for (uint64_t step = 0; step < kChunksSweptTogether; ++step) {
-    const uint64_t chunk = (read.begin / kChunkSize) ^ step;  // Roughly the nearest first.
-    if (bytes_to_sweep_ <= 0 || to_push_.size() >= kMostGuesses) break;
-    if (is_signpost(saved->capability.object, chunk) || !seen.swept.insert(chunk).second) continue;
-    const files::ChunkKey key = saved->key({0, chunk});
-    files::Leaves leaves = chunks.held(key) & whole_leaves(*saved, chunk);
-    if (const auto visit = seen.visits.find(chunk); visit != seen.visits.end())
-      leaves &= ~visit->second.leaves;
-    bytes_to_sweep_ -= std::popcount(leaves) * static_cast<int64_t>(files::kLeafSize);
-    for (; leaves != 0; leaves &= ~files::first_run(leaves))
-      to_push_.push_back(
-          {file.weak_from_this(), key, Extent::of_leaves(chunk, files::first_run(leaves)), true});
-  }
-  if (!to_push_.empty()) wake_pusher();
-}
-
 void GuessedPages::note_read(const Inode& file, Extent read) {
   const uint64_t object = file.entry.capability.object;
   if (unread_.empty() || !is_signpost(object, read.begin / kChunkSize)) return;
@@ -100,7 +74,6 @@ void GuessedPages::note_read(const Inode& file, Extent read) {
 
 std::optional<files::Leaves> GuessedPages::quiet_leaves(const Inode& inode, uint64_t chunk) const {
   if (!inode.chunks_read) return std::nullopt;
-  if (inode.chunks_read->is_read_around) return files::kAllLeaves;
   return linux_guesses_.declined_in_mapping(inode.entry.capability.object, chunk);
 }
 
@@ -127,10 +100,8 @@ void GuessedPages::keep_pushing() {
       Guess guess = std::move(to_push_.front());
       to_push_.pop_front();
       size += guess.part.size();
-      // If a sweep counted as a use, tiles that have gone out of view would never be evicted.
-      const auto use = guess.is_swept ? files::ChunkCache::Use::peers : files::ChunkCache::Use::own;
       if (auto bytes =
-              chunks.await_part(guess.key, guess.part.begin % kChunkSize, guess.part.size(), deadline, use))
+              chunks.await_part(guess.key, guess.part.begin % kChunkSize, guess.part.size(), deadline))
         arrived.emplace_back(std::move(guess), *std::move(bytes));
     }
     // Nothing blocks from here until the fills are under way.
@@ -139,7 +110,7 @@ void GuessedPages::keep_pushing() {
       const InodeRef inode = guess.inode.lock();
       if (!inode || !may_push(*inode, guess)) continue;
       fills.push_back({inode->id, guess.part.begin, {std::move(bytes)}});
-      ++loop_.counter(guess.is_swept ? "prefetch_tiles_swept_total" : "prefetch_tiles_pushed_total");
+      ++loop_.counter("prefetch_tiles_pushed_total");
     }
     fills.empty() ? loop_.yield() : fills_.push(std::move(fills));
   }

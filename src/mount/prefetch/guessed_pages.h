@@ -3,9 +3,7 @@
 //
 // Nothing shows a read of such a page, and guesses keep pace with the reads. So the tiles of one chunk in
 // sixteen are left out, as *signposts*. A read of one is taken to show that the job has read those before it.
-//
-// What earlier frames have left in the node's cache is a guess too. So a fault also *sweeps* the chunks
-// around it, which pushes whatever is cached of them. See journal/pushing-guesses.md.
+// See journal/pushing-guesses.md.
 #pragma once
 
 #include <deque>
@@ -36,18 +34,13 @@ class GuessedPages {
   // In the order in which the job should come to them. Only those that are cached or on their way are pushed.
   void note_guess(const files::OpenFile& file, uint64_t chunk, files::Leaves leaves);
   void note_read(const Inode& file, files::Extent read);
-  void sweep_around(Inode& file, files::Extent read);
 
  private:
   struct Guess {
     std::weak_ptr<Inode> inode;
     files::ChunkKey key;
     files::Extent part;
-    bool is_swept = false;
   };
-
-  // At first a fault may sweep as much as a few hundred would cost.
-  static constexpr int64_t kFirstBytesToSweep = 16 << 20;
 
   bool can_push() const;
   void wake_pusher();
@@ -65,7 +58,6 @@ class GuessedPages {
   std::unordered_map<uint64_t, std::weak_ptr<Inode>> opened_;  // By object.
   std::deque<Guess> to_push_;
   std::deque<Guess> unread_;  // With the signposts, in the order of the guesses.
-  int64_t bytes_to_sweep_ = kFirstBytesToSweep;
   Signal has_work_;
   Threads pusher_;
 };

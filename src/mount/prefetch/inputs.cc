@@ -79,15 +79,6 @@ bool Inputs::fetches_alone(const Inode& file, files::Extent read) {
   return false;
 }
 
-// Linux's own windows wake fewer threads, so this takes some sign that they will be wasted.
-bool Inputs::reads_around(const Inode& file) const {
-  const auto saved = files::OpenFile::from(file.entry.file());
-  if (!saved || !file.chunks_read) return false;
-  if (!guesses_.are_mostly_wrong() && !was_picked_over(client_.session.file_cache(), *saved)) return false;
-  file.chunks_read->is_read_around = true;
-  return true;
-}
-
 bool Inputs::declines(pid_t thread, const Inode& file, files::Extent read) {
   if (!file.chunks_read ||
       !guesses_.declines(thread, file.entry.capability.object, read, fetches_alone(file, read)))
@@ -102,11 +93,7 @@ LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent
   if (!saved) return {read, read};
   const FileCache& cache = client_.session.file_cache();
   const uint64_t object = saved->capability.object;
-  if (!file.chunks_read->is_read_around || std::cmp_not_equal(read.size(), getpagesize()))
-    return guesses_.widen(thread, object, read, limit_for_widening(cache, *saved, read));
-  const files::Extent window = window_around(cache, *saved, read);
-  if (!fetches_alone(file, {read.begin, window.end})) return guesses_.read_around(object, read, window);
-  return guesses_.widen_alone(thread, object, read, limit_for_widening(cache, *saved, read));
+  return guesses_.widen(thread, object, read, limit_for_widening(cache, *saved, read));
 }
 
 void Inputs::read(const Inode& file, files::Extent read) {

@@ -45,15 +45,11 @@ class Inputs {
   PageGiver& pages() { return pages_; }
   // For a saved file that is being opened for reading. False if nothing has fetched it ahead.
   bool opened(Inode& file);
-  // For a file that the job has just mapped. True if the mount will read around its faults.
-  bool reads_around(const Inode& file) const;
   // Whether a read of a saved file into Linux's pages should be refused, as a guess that will not pay.
   bool declines(pid_t thread, const Inode& file, files::Extent read);
   // For such a read that was not refused. Adds the pages that Linux would probably ask for next, one by one.
   LinuxGuesses::Wider widen(pid_t thread, const Inode& file, files::Extent read);
   void read(const Inode& file, files::Extent read);
-  // For a read into Linux's pages that has been answered.
-  void sweep_around(Inode& file, files::Extent read) { guessed_.sweep_around(file, read); }
 
  private:
   bool fetches_alone(const Inode& file, files::Extent read);

@@ -90,34 +90,4 @@ LinuxGuesses::Wider LinuxGuesses::widen(pid_t thread, uint64_t object, files::Ex
   return {pages, likely.within({0, limit})};
 }
 
-void LinuxGuesses::note_widened(Record& file, files::Extent pages) {
-  chunks_noted_ -= file.widened.visits.size();
-  file.widened.add(pages);
-  chunks_noted_ += file.widened.visits.size();
-}
-
-LinuxGuesses::Wider LinuxGuesses::widen_alone(pid_t thread, uint64_t object, files::Extent read,
-                                              uint64_t limit) {
-  forget_if_full();
-  const uint64_t end = std::max(read.end, std::min(limit, read.begin + kWindow) / page_size_ * page_size_);
-  const files::Extent pages = runs_.widen(thread, object, read, end).within({0, end});
-  note_widened(files_[object], pages);
-  return {pages, pages};
-}
-
-LinuxGuesses::Wider LinuxGuesses::read_around(uint64_t object, files::Extent read, files::Extent window) {
-  forget_if_full();
-  Record& file = files_[object];
-  // If Linux asks for a page that it was given, it has dropped that, and probably its neighbours.
-  const bool has_dropped = file.widened.overlaps(read);
-  const auto is_lacking = [&](uint64_t offset) {
-    return has_dropped || !file.widened.overlaps({offset, offset + page_size_});
-  };
-  files::Extent pages = read;
-  while (pages.end < window.end && is_lacking(pages.end)) pages.end += page_size_;
-  while (pages.begin > window.begin && is_lacking(pages.begin - page_size_)) pages.begin -= page_size_;
-  note_widened(file, pages);
-  return {pages, pages};
-}
-
 }  // namespace wick::mount

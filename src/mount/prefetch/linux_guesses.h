@@ -30,18 +30,10 @@ class LinuxGuesses {
   // For every read into Linux's pages. `is_costly` says that it would be fetched only because it was asked
   // for.
   bool declines(pid_t thread, uint64_t object, files::Extent read, bool is_costly);
-  // For the job as a whole.
-  bool are_mostly_wrong() const {
-    return score_.declined >= 4 * kWindow && score_.declined > 2 * score_.cost;
-  }
   // The pages of a chunk that Linux keeps empty, and so will not read ahead. Nothing if no fault is known.
   std::optional<files::Leaves> declined_in_mapping(uint64_t object, uint64_t chunk) const;
   // For a read that was not declined. Guesses at what follows it, up to `limit`.
   Wider widen(pid_t thread, uint64_t object, files::Extent read, uint64_t limit);
-  // These two take the place of the others for a mapping that Linux does not read around. The first is for a
-  // fault whose window is costly, and the second takes what it can of a window that is not.
-  Wider widen_alone(pid_t thread, uint64_t object, files::Extent read, uint64_t limit);
-  Wider read_around(uint64_t object, files::Extent read, files::Extent window);
 
  private:
   struct Score {
@@ -59,7 +51,6 @@ class LinuxGuesses {
   };
 
   void forget_if_full();
-  void note_widened(Record& file, files::Extent pages);
 
   size_t page_size_;
   RunLengths runs_;
