@@ -30,7 +30,7 @@
 **A wrong guess.** Stop, signal, continue looked the same as the signal alone. But Linux gives a stopped process's signal to whichever thread wakes first, and Python runs handlers only on its main thread.
 Services with a sleeping main thread never heard SIGTERM. So the keeper names the main thread. That takes a list of the processes, which missed a child that was being forked, so 5 of 900 kills at random moments waited out the grace period. The keeper now first waits until no process is running, and none of 5,000 did.
 
-**The cost.** `sleepy | gzip > out &` failed, and now gives a short file with status 0 and a report. Until its sleep ends, that first stage is the same as a monitor that holds a `tee`'s pipe, which is far commoner. That was a wrong answer, and [now fails the task again](bugs/a-killed-stage-left-a-short-file.md).
+**The cost.** `sleepy | gzip > out &` failed, and now gives a short file with status 0 and a report. Until its sleep ends, that first stage is the same as a monitor that holds a `tee`'s pipe, which is far commoner. That was a wrong answer, and [now fails the task again](bugs/a-killed-stage-left-a-short-file.md) if `out` is declared.
 
 ## Input
 

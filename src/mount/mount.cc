@@ -61,9 +61,10 @@ class FuseMount final : public Mount {
   }
   void disconnect() override { connection_->end(); }
   bool was_written() const override { return written_; }
-  std::chrono::steady_clock::time_point last_result_opened() const override {
-    return dispatcher_->tree.outputs.last_result_opened();
+  std::chrono::steady_clock::time_point last_output_change() const override {
+    return dispatcher_->tree.outputs.last_change();
   }
+  bool has_opened_output(pid_t thread) const override { return dispatcher_->tree.outputs.has_opened(thread); }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }
   void wait_until_unmounted() override {
     ended_.wait_for([&] { return unmounted_; });

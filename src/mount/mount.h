@@ -68,7 +68,8 @@ class Mount {
   // Whether any file has been made or written through it.
   virtual bool was_written() const = 0;
   // As in `DeclaredOutputs`.
-  virtual std::chrono::steady_clock::time_point last_result_opened() const = 0;
+  virtual std::chrono::steady_clock::time_point last_output_change() const = 0;
+  virtual bool has_opened_output(pid_t thread) const = 0;
   // Whether a file is open, or a request has come since this was last asked.
   virtual bool in_use() = 0;
   // Blocks until Linux ends the connection.

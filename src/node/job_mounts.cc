@@ -54,7 +54,8 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
                                return mount->prepare_for(command_line_of(plan));
                              },
                              [mount] { return mount->was_written(); },
-                             [mount] { return mount->last_result_opened(); }};
+                             [mount] { return mount->last_output_change(); },
+                             [mount](pid_t thread) { return mount->has_opened_output(thread); }};
   };
 }
 

@@ -567,11 +567,13 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     dispatcher(raw).tree.index.will_open(*inode_at(raw, id));
     if (only_reads) return start(raw, open_file, inode_at(raw, id), file->flags);
     const InodeRef inode = changing_inode(raw, id);
-    dispatcher(raw).tree.outputs.note_open({inode->parent, inode->entry.name}, file->flags);
+    dispatcher(raw).tree.outputs.note_open({inode->parent, inode->entry.name}, file->flags,
+                                           fuse_req_ctx(raw)->pid);
     start_change(raw, open_file, inode, file->flags);
   };
   on.create = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, fuse_file_info* file) {
-    dispatcher(raw).tree.outputs.note_open({inode_at(raw, parent), name}, file->flags);
+    dispatcher(raw).tree.outputs.note_open({inode_at(raw, parent), name}, file->flags,
+                                           fuse_req_ctx(raw)->pid);
     start_change(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
   };
   on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info* file) {

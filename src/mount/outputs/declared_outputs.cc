@@ -56,16 +56,37 @@ bool DeclaredOutputs::is_journal(const std::string& name) const {
   });
 }
 
-void DeclaredOutputs::note_open(const Place& place, int flags) {
-  if ((flags & O_APPEND) == 0 || may_cover(place.name))
-    last_result_opened_ = std::chrono::steady_clock::now();
+DeclaredOutputs::Use& DeclaredOutputs::note_use(const Place& place) {
+  Use& use = uses_[place.key()];
+  use.place = place;
+  use.last = std::chrono::steady_clock::now();
+  return use;
+}
+
+std::chrono::steady_clock::time_point DeclaredOutputs::last_change() const {
+  std::chrono::steady_clock::time_point last;
+  for (const Use& use : uses_ | std::views::values) {
+    if (declares(use.place)) last = std::max(last, use.last);
+  }
+  return last;
+}
+
+bool DeclaredOutputs::has_opened(pid_t thread) const {
+  return thread != 0 && std::ranges::any_of(uses_ | std::views::values, [&](const Use& use) {
+           return use.openers.contains(thread) && declares(use.place);
+         });
+}
+
+void DeclaredOutputs::note_open(const Place& place, int flags, pid_t thread) {
   if (!place.parent || !may_cover(place.name)) return;
+  note_use(place).openers.insert(thread);
   if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND && !is_rewritten(place)) logs_.insert(place.key());
   // Nothing is reserved, so only the commit's condition keeps such a file exclusive.
   if ((flags & (O_APPEND | O_EXCL)) == O_EXCL) note_rewrite(place);
 }
 
 void DeclaredOutputs::note_rewrite(const Place& place) {
+  note_use(place);
   logs_.erase(place.key());
   rewritten_.insert(place.key());
 }

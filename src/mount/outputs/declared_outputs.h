@@ -59,11 +59,12 @@ class DeclaredOutputs {
   bool is_log(const Place& place) const { return logs_.contains(place.key()); }
   bool is_rewritten(const Place& place) const { return rewritten_.contains(place.key()); }
   // For any open that can write. Never blocks.
-  void note_open(const Place& place, int flags);
-  // Of those opens, the last that was of an output or did not append. The sandbox's keeper has this clock
-  // too.
-  std::chrono::steady_clock::time_point last_result_opened() const { return last_result_opened_; }
+  void note_open(const Place& place, int flags, pid_t thread);
   void note_rewrite(const Place& place);
+  void note_append(const Place& place) { note_use(place); }
+  // When any of those three last came to an output. The sandbox's keeper has this clock too.
+  std::chrono::steady_clock::time_point last_change() const;
+  bool has_opened(pid_t thread) const;
   // Whether a draft there waits for the job's outcome, as one in a hidden directory's place must too.
   bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
   // The place's own path, and the declared ones that were found to lead to it.
@@ -91,6 +92,14 @@ class DeclaredOutputs {
   Result<void> remove_hidden(std::string_view path);
 
  private:
+  // Of a place with an output's last name. Whether it is that output may be found out only afterwards.
+  struct Use {
+    Place place;
+    std::chrono::steady_clock::time_point last;
+    std::set<pid_t> openers;
+  };
+
+  Use& note_use(const Place& place);
   Result<std::optional<Capability>> folder_at(const std::string& path);
   std::string path_of(Place place) const;
   Result<bool> is_in(std::string_view path, const Capability& directory);
@@ -103,7 +112,7 @@ class DeclaredOutputs {
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
   std::map<PlaceKey, std::vector<std::string>> recognised_;
-  std::chrono::steady_clock::time_point last_result_opened_;
+  std::map<PlaceKey, Use> uses_;
   std::set<PlaceKey> logs_;
   std::set<PlaceKey> rewritten_;  // These can never be logs again.
   std::map<PlaceKey, Place> hidden_;

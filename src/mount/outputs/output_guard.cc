@@ -119,6 +119,7 @@ Result<void> before_touch(Tree& tree, const Place& place) {
 Result<void> before_write(Tree& tree, const Inode& file, const Write& write) {
   if (!file.parent || !tree.outputs.may_cover(file.entry.name)) return {};
   if (write.kind != WriteKind::appended) return before_rewrite(tree, {file.parent, file.entry.name});
+  tree.outputs.note_append({file.parent, file.entry.name});
   tree.first_looks.note_append(file);
   return {};
 }

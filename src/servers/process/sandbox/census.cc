@@ -93,15 +93,17 @@ std::optional<SeenProcess> read_process(const fs::path& folder, OpenFiles& files
   constexpr size_t kParentField = 1;  // These count from the one after the name.
   constexpr size_t kFirstTimeField = 11;
   constexpr size_t kTimeFields = 4;
+  constexpr size_t kStartField = 19;
   const std::string text = read_file(AT_FDCWD, folder / "stat");
   const size_t name_at = text.find('(') + 1;
   const size_t name_end = text.rfind(')');
   if (name_end == std::string::npos) return std::nullopt;
   std::istringstream rest(text.substr(name_end + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
-  if (fields.size() < kFirstTimeField + kTimeFields) return std::nullopt;
+  if (fields.size() <= kStartField) return std::nullopt;
   SeenProcess process{.parent = std::atoi(fields[kParentField].c_str()),
-                      .name = text.substr(name_at, name_end - name_at)};
+                      .name = text.substr(name_at, name_end - name_at),
+                      .started = number_after(fields[kStartField], "")};
   for (size_t field = 0; field < kTimeFields; ++field)
     process.ticks += number_after(fields[kFirstTimeField + field], "");
 
@@ -127,7 +129,7 @@ std::set<uint64_t> mounts_of_name_space() {
   return mounts;
 }
 
-enum class Conduit : uint8_t { none, pipe, socket };
+enum class Conduit : uint8_t { none, pipe, named_pipe, socket };
 
 // Only a named pipe needs the copy, which a machine may forbid.
 Conduit conduit_at(pid_t pid, const OpenFiles& files, int descriptor) {
@@ -136,71 +138,101 @@ Conduit conduit_at(pid_t pid, const OpenFiles& files, int descriptor) {
   if (path.starts_with("socket:")) return Conduit::socket;
   struct stat status{};
   if (fstat(copy_descriptor(pid, descriptor).get(), &status) != 0) return Conduit::none;
-  return S_ISFIFO(status.st_mode)   ? Conduit::pipe
+  return S_ISFIFO(status.st_mode)   ? Conduit::named_pipe
          : S_ISSOCK(status.st_mode) ? Conduit::socket
                                     : Conduit::none;
 }
 
+bool is_awaited(const Census& census, pid_t pid) {
+  // The count guards against a loop of parents, which reused ids could make.
+  for (size_t steps = 0; steps < census.size() && census.contains(pid); ++steps) {
+    const SeenProcess& process = census.at(pid);
+    if (process.reads_pipe || process.written_file) return true;
+    pid = process.parent;
+  }
+  return false;
+}
+
+bool is_stream(int descriptor) { return descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO; }
+
 struct Pipe {
-  std::set<pid_t> readers;
+  Conduit kind = Conduit::none;
+  std::set<pid_t> readers;  // Only the awaited ones.
   std::set<pid_t> writers;
-  bool is_log = false;
+  bool is_a_stream = false;
 };
 
-// /proc does not say which sockets are a pair. So all count as one pipe, which is read where a socket is a
-// standard input, and written wherever else one is held.
-std::vector<Pipe> find_pipes(const std::map<pid_t, OpenFiles>& open_files,
-                             const std::set<uint64_t>& name_space) {
-  struct Found {
-    Conduit kind = Conduit::none;
-    bool is_input = false;
-    Pipe ends;
+// The command has gone, so this goes by age. A shell starts a pipeline from its first stage on, whereas the
+// filter of `exec > >(tee log)` is there before all that inherit its pipe.
+bool took_commands_output(const Census& census, const Pipe& pipe) {
+  const auto oldest = [&](const std::set<pid_t>& pids) {
+    return std::ranges::min(
+        pids | std::views::transform([&](pid_t pid) { return std::pair(census.at(pid).started, pid); }));
   };
-  std::map<std::pair<uint64_t, uint64_t>, Found> by_inode;
+  return pipe.kind == Conduit::pipe && pipe.is_a_stream && oldest(pipe.readers) < oldest(pipe.writers);
+}
+
+// Those with both a writer and an awaited reader. /proc does not say which sockets are a pair, so all count
+// as one pipe.
+std::vector<Pipe> find_pipes(const Census& census, const std::map<pid_t, OpenFiles>& open_files,
+                             const std::set<uint64_t>& name_space) {
+  std::map<std::pair<uint64_t, uint64_t>, Pipe> by_inode;
+  Pipe sockets{.kind = Conduit::socket};
   for (const auto& [pid, files] : open_files) {
     for (const auto& [descriptor, file] : files.by_descriptor) {
       if (name_space.contains(file.mount)) continue;
       const auto [place, is_new] = by_inode.try_emplace({file.mount, file.inode});
-      Found& found = place->second;
-      if (is_new) found.kind = conduit_at(pid, files, descriptor);
-      if (file.reads()) found.ends.readers.insert(pid);
-      if (file.writes()) found.ends.writers.insert(pid);
-      found.is_input |= descriptor == STDIN_FILENO;
-      found.ends.is_log |= descriptor == STDERR_FILENO;
+      if (is_new) place->second.kind = conduit_at(pid, files, descriptor);
+      if (place->second.kind == Conduit::none) continue;
+      Pipe& pipe = place->second.kind == Conduit::socket ? sockets : place->second;
+      if (file.reads() && census.at(pid).is_awaited) pipe.readers.insert(pid);
+      if (file.writes()) pipe.writers.insert(pid);
+      pipe.is_a_stream |= is_stream(descriptor);
     }
   }
-  std::vector<Pipe> pipes;
-  Pipe sockets;
-  for (auto& [kind, is_input, ends] : by_inode | std::views::values) {
-    if (kind == Conduit::pipe)
-      pipes.push_back(std::move(ends));
-    else if (kind == Conduit::socket)
-      (is_input ? sockets.readers : sockets.writers).merge(ends.readers);
-  }
-  pipes.push_back(std::move(sockets));
+  std::vector<Pipe> pipes = {std::move(sockets)};
+  for (Pipe& pipe : by_inode | std::views::values) pipes.push_back(std::move(pipe));
+  std::erase_if(pipes, [](const Pipe& pipe) { return pipe.readers.empty() || pipe.writers.empty(); });
   return pipes;
 }
 
-// Goes upstream from the processes that are writing files.
-void trace_files(Census& census, const std::vector<Pipe>& pipes, std::map<pid_t, std::string> sinks,
-                 bool passes_logs) {
+using FilesByProcess = std::map<pid_t, std::string>;
+
+// The processes from which the pipes lead to those files, other than awaited ones.
+FilesByProcess upstream_of(FilesByProcess sinks, const Census& census, const std::vector<Pipe>& pipes) {
   std::multimap<pid_t, size_t> pipes_by_reader;
   for (size_t index = 0; index < pipes.size(); ++index) {
-    if (pipes[index].is_log && !passes_logs) continue;
     for (const pid_t reader : pipes[index].readers) pipes_by_reader.emplace(reader, index);
   }
   std::vector<bool> is_traced(pipes.size());
+  FilesByProcess found;
   while (!sinks.empty()) {
     const auto sink = sinks.extract(sinks.begin());
     for (auto [each, end] = pipes_by_reader.equal_range(sink.key()); each != end; ++each) {
       if (is_traced[each->second]) continue;
       is_traced[each->second] = true;
-      for (const pid_t writer : pipes[each->second].writers) {
-        census.at(writer).fed_file = sink.mapped();
-        sinks.emplace(writer, sink.mapped());
-      }
+      for (const pid_t writer : pipes[each->second].writers)
+        (census.at(writer).is_awaited ? sinks : found).emplace(writer, sink.mapped());
     }
   }
+  return found;
+}
+
+void trace_pipes(Census& census, std::vector<Pipe> pipes, const FilesByProcess& files,
+                 const FilesByProcess& outputs) {
+  for (const auto& [pid, path] : upstream_of(outputs, census, pipes)) census.at(pid).may_add_to_result = true;
+  std::erase_if(pipes, [&](const Pipe& pipe) { return took_commands_output(census, pipe); });
+  for (const auto& [pid, path] : upstream_of(files, census, pipes)) census.at(pid).may_add_to_result = true;
+  for (const auto& [pid, path] : upstream_of(outputs, census, pipes)) census.at(pid).fed_output = path;
+  for (const Pipe& pipe : pipes) {
+    for (const pid_t writer : pipe.writers) census.at(writer).is_stage = !census.at(writer).is_awaited;
+  }
+}
+
+bool has_as_stream(const OpenFiles& files, const OpenFile& file) {
+  return std::ranges::any_of(files.by_descriptor, [&](const auto& each) {
+    return is_stream(each.first) && each.second.mount == file.mount && each.second.inode == file.inode;
+  });
 }
 
 }  // namespace
@@ -225,8 +257,8 @@ Census take_census(const JobFiles& job) {
     if (errors != files.by_descriptor.end() && name_space.contains(errors->second.mount))
       logs.insert(errors->second.inode);
   }
-  std::map<pid_t, std::string> file_writers;
-  std::map<pid_t, std::string> output_writers;
+  FilesByProcess file_writers;
+  FilesByProcess output_writers;
   for (auto& [pid, process] : census) {
     const OpenFiles& files = open_files[pid];
     for (const auto& [descriptor, file] : files.by_descriptor) {
@@ -235,21 +267,21 @@ Census take_census(const JobFiles& job) {
                               conduit_at(pid, files, descriptor) != Conduit::none;
       } else if (file.writes()) {
         const std::string path = path_of(files.thread, descriptor);
-        const bool is_output = job.outputs.contains(fs::path(path).filename());
-        if (is_output) output_writers[pid] = path;
-        if (is_output || ((file.flags & O_APPEND) == 0 && !logs.contains(file.inode)))
+        if ((file.flags & O_APPEND) == 0 && !logs.contains(file.inode))
           process.written_file = file_writers[pid] = path;
+        if (!job.outputs.contains(fs::path(path).filename())) continue;
+        process.held_output = path;
+        process.holds_it_as_stream &= has_as_stream(files, file);
+        // What a filter reads does not go to its standard error.
+        if (descriptor != STDERR_FILENO) output_writers[pid] = path;
       }
     }
   }
-
-  const std::vector<Pipe> pipes = find_pipes(open_files, name_space);
-  for (const Pipe& pipe : pipes) {
-    for (const pid_t writer : pipe.writers)
-      census.at(writer).feeds_pipe |= pipe.readers.size() > pipe.readers.count(writer);
+  for (auto& [pid, process] : census) {
+    process.is_awaited = is_awaited(census, pid);
+    process.may_add_to_result = process.held_output && !process.is_awaited;
   }
-  trace_files(census, pipes, std::move(file_writers), /*passes_logs=*/false);
-  trace_files(census, pipes, std::move(output_writers), /*passes_logs=*/true);
+  trace_pipes(census, find_pipes(census, open_files, name_space), file_writers, output_writers);
   return census;
 }
 

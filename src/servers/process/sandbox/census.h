@@ -17,12 +17,20 @@ struct SeenProcess {
   // Its standard input is a pipe, other than the job's own input. Some programs use a socket for that.
   bool reads_pipe = false;
   // A file of the name space that it has open for writing, unless that is a *log*. A log is appended to, or
-  // is some process's standard error, and is no declared output.
+  // is some process's standard error.
   std::optional<std::string> written_file;
-  bool feeds_pipe = false;  // It can write to a pipe that another of them reads.
-  // The `written_file` of a process to which such pipes lead. A pipe that is some process's standard error is
-  // a log, and so counts only on the way to a declared output.
-  std::optional<std::string> fed_file;
+  bool is_awaited = false;  // It or an ancestor does one of those two.
+
+  // A file with a declared output's name that it has open for writing.
+  std::optional<std::string> held_output;
+  bool holds_it_as_stream = true;  // Each such file is its standard output or error.
+  // These three are only for one that is not awaited. A *stage* can write to a pipe that an awaited one
+  // reads, other than the pipe which the command gave its own output to.
+  bool is_stage = false;
+  std::optional<std::string> fed_output;  // The `held_output` to which such pipes lead.
+  bool may_add_to_result = false;         // It reaches an output in any way, or a `written_file` as a stage.
+
+  uint64_t started = 0;    // In clock ticks.
   bool is_resting = true;  // Each thread is waiting for a time, for input or for another process.
   bool is_doomed = false;  // It has been sent SIGKILL.
   uint64_t switches = 0;   // This changes whenever a thread has run and gone back to sleep.

@@ -36,16 +36,6 @@ bool has_unread(int pipe) {
   return ioctl(pipe, FIONREAD, &bytes) == 0 && bytes > 0;
 }
 
-bool is_awaited(const Census& census, pid_t pid) {
-  // The count guards against a loop of parents, which reused ids could make.
-  for (size_t steps = 0; steps < census.size() && census.contains(pid); ++steps) {
-    const SeenProcess& process = census.at(pid);
-    if (process.reads_pipe || process.written_file) return true;
-    pid = process.parent;
-  }
-  return false;
-}
-
 }  // namespace
 
 Leftovers::Leftovers(std::array<int, 2> outputs, JobFiles job, Clock::duration grace)
@@ -63,7 +53,7 @@ void Leftovers::sort_into_groups(const Census& before) {
         earlier->second.switches != process.switches) {
       working_.insert(pid);
     }
-    Group& group = is_awaited(census_, pid) ? awaited_ : others_;
+    Group& group = process.is_awaited ? awaited_ : others_;
     group.members.insert(pid);
     group.is_idle &= !working_.contains(pid);
     if (&group == &others_) {
@@ -127,15 +117,16 @@ bool Leftovers::are_over() {
     return std::ranges::any_of(others_.members,
                                [&](pid_t pid) { return static_cast<bool>(census_.at(pid).*fact); });
   };
-  const bool feeds_file = any_other(&SeenProcess::fed_file);
-  if (others_.members.empty() || !((all_idle && !feeds_file) || (others_.is_idle && others_had_ > grace_)))
+  const bool is_put_off = any_other(&SeenProcess::may_add_to_result);
+  if (is_put_off) put_off_ += step;
+  if (others_.members.empty() || !((all_idle && !is_put_off) || (others_.is_idle && others_had_ > grace_)))
     return false;
   condemn(others_);
-  if (feeds_file) {
+  if (any_other(&SeenProcess::fed_output)) {
     condemn(awaited_);
     return true;
   }
-  if (!first_cut_ && any_other(&SeenProcess::feeds_pipe)) first_cut_ = Clock::now();
+  if (!first_cut_ && any_other(&SeenProcess::is_stage)) first_cut_ = Clock::now();
   // They are stopped first, so that none takes another's death for the end of its work.
   for (const int signal : {SIGSTOP, SIGKILL}) {
     for (const pid_t pid : others_.members) kill(pid, signal);
@@ -149,23 +140,25 @@ void Leftovers::condemn(const Group& group) {
     const SeenProcess& process = census_.at(pid);
     if (process.is_doomed) continue;
     killed_[pid] = process.name;
+    if (process.held_output) killed_holders_.insert(pid);
     if (failure_) continue;
     const auto name_of = [](const std::string& file) { return file.empty() ? "a file" : quoted_name(file); };
     if (process.written_file) {
       failure_ = "was writing " + name_of(*process.written_file);
     } else if (working_.contains(pid)) {
       failure_ = "was still working";
-    } else if (process.fed_file) {
-      failure_ = "held a pipe that led to " + name_of(*process.fed_file);
+    } else if (process.held_output && !process.holds_it_as_stream) {
+      failure_ = "was writing " + name_of(*process.held_output);
+    } else if (process.fed_output) {
+      failure_ = "held a pipe that led to " + name_of(*process.fed_output);
     }
     if (failure_) failure_ = quoted_name(process.name) + " " + *failure_;
   }
 }
 
 void Leftovers::note_request_to_end() {
-  const Census now = take_census(job_);
-  for (const auto& [pid, process] : now) {
-    if (!failure_ && is_awaited(now, pid))
+  for (const auto& [pid, process] : take_census(job_)) {
+    if (!failure_ && (process.is_awaited || process.may_add_to_result))
       failure_ = quoted_name(process.name) + " was told to end before it had finished";
   }
 }

@@ -4,8 +4,9 @@
 // its descendants, until all of those have idled for the grace period. The *others* are killed once every
 // process is idle, or after that period. That also ends the input of a `tee` which a monitor has kept open.
 //
-// That must not pass for the end of a result. So one whose pipe leads to a file gets the whole period, and
-// then fails the task. A file that is opened only after such a kill fails it too: see `first_cut`.
+// That must not pass for the end of a result. So one that may add to a result gets the whole period. It then
+// fails the task if it was making a declared output, as opposed to having inherited the command's own output.
+// Some of that only the mount can tell: see `first_cut` and `killed_holders`.
 #pragma once
 
 #include <array>
@@ -32,7 +33,7 @@ class Leftovers {
   // Until the keeper should ask again.
   std::chrono::milliseconds pause() const { return pause_; }
   // Whether awaited ones have been working after the grace period.
-  bool are_overdue() const { return waited_ - idled_ > grace_; }
+  bool are_overdue() const { return waited_ - idled_ > grace_ + put_off_; }
 
   // An awaited one may obey such a request by stopping early, with status 0.
   void note_request_to_end();
@@ -40,8 +41,10 @@ class Leftovers {
 
   // Whether some of the job's work may have been left undone.
   bool fail_the_task() const { return failure_.has_value(); }
-  // When one was first killed whose pipe another read on to the end.
+  // When a stage was first killed. A declared output that has changed since may be short.
   std::optional<Clock::time_point> first_cut() const { return first_cut_; }
+  // Those that were killed with a declared output open. One that had opened it itself was making it.
+  const std::set<pid_t>& killed_holders() const { return killed_holders_; }
   // It names every process that was killed, and is empty if all have ended well by themselves.
   std::string report() const;
 
@@ -74,12 +77,14 @@ class Leftovers {
   Clock::duration waited_ = {};
   Clock::duration idled_ = {};  // By the awaited ones.
   Clock::duration others_had_ = {};
+  Clock::duration put_off_ = {};  // For the sake of others that might have added to a result.
 
   // These two have the names of processes.
   std::map<pid_t, std::string> ever_awaited_;
   std::map<pid_t, std::string> killed_;
   std::optional<std::string> failure_;
   std::optional<Clock::time_point> first_cut_;
+  std::set<pid_t> killed_holders_;
 };
 
 }  // namespace wick::process

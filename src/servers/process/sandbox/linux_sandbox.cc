@@ -395,11 +395,17 @@ class LinuxSandbox final : public Sandbox {
     const bool succeeded = ending.cause() == Ending::EXITED && ending.status() == 0;
     if (succeeded && exited.is_cut_short) {
       ending.set_cause(Ending::NOT_SAVED);
-    } else if (succeeded && mount_.connection && mount_.last_result_opened() > exited.first_cut) {
+    } else if (succeeded && mount_.connection && mount_.last_output_change() > exited.first_cut) {
       ending.set_cause(Ending::NOT_SAVED);
       ending.set_reason(
           "output may be missing, since the command exited without waiting for a pipeline, "
-          "which wrote a file after one of its stages had been killed");
+          "which changed an output after one of its stages had been killed");
+    } else if (succeeded && mount_.connection &&
+               std::ranges::any_of(exited.killed_holders, mount_.has_opened_output)) {
+      ending.set_cause(Ending::NOT_SAVED);
+      ending.set_reason(
+          "output may be missing, since the command exited without ending or waiting for a process "
+          "that had opened an output");
     } else if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
       ending.set_reason(
           fmt::format("it saved nothing, and {} went with its private temporary folder; have it write into "

@@ -21,7 +21,8 @@ struct JobMount {
   // Gives the shared index's name in the launcher's folder of segments, and the job's page in it.
   std::function<std::string(const proto::Plan&)> prepare;
   std::function<bool()> was_written;
-  std::function<std::chrono::steady_clock::time_point()> last_result_opened;
+  std::function<std::chrono::steady_clock::time_point()> last_output_change;
+  std::function<bool(pid_t)> has_opened_output;
 };
 
 struct FuseConnection {

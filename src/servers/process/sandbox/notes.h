@@ -2,6 +2,8 @@
 // descriptors attached. All three are copies of one program, so the layout needs no version.
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 #include <chrono>
 #include <cstdint>
@@ -54,8 +56,9 @@ struct Note {
   uint32_t gid = 0;
   uint32_t edition = 0;       // With `ready`, the edition of the root.
   bool is_cut_short = false;  // With `exited`, whether the leftovers fail the task.
-  // With `exited`: see `Leftovers::first_cut`.
+  // With `exited`: see `Leftovers`. Of the holders it has the first few, since an opener precedes its heirs.
   std::chrono::steady_clock::time_point first_cut = std::chrono::steady_clock::time_point::max();
+  std::array<pid_t, 64> killed_holders{};
   uint64_t cpu_us = 0;
   uint64_t peak_memory = 0;
   std::array<char, 256> text{};
