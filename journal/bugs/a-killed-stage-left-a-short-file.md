@@ -27,7 +27,7 @@ Where it cannot be told from a step that is making a declared output, it fails t
 
 **Still open.** These are killed and only named, and the task succeeds.
 
-- A stage that sleeps through the whole grace period, if its file is not declared. `test_an_undeclared_file_is_not_saved_short_either` is expected to fail.
+- A stage that sleeps through the whole grace period, if its file is not declared. `test_an_undeclared_file_is_not_saved_short_either` and the next are expected to fail.
 - Such a step that has inherited the command's own output, though that is declared. So has, to all appearances, a writer that was started after its pipe's reader, or whose parent opened the log and has gone.
 - An idle leftover that holds nothing, though it may have meant to open a file later.
 

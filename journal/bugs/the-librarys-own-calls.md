@@ -8,6 +8,6 @@
 
 **Cost.** Mapped frames [make more requests](../pushing-guesses.md#what-was-deleted).
 
-**Still open,** as in 0.5.0. The calls that name a file make system calls of their own, and the first of them takes a descriptor for a moment.
+**Still open,** as in 0.5.0. The calls that name a file make system calls of their own, and the first of them takes a descriptor for a moment. `test_one_that_opens_a_file_makes_no_other_system_call` is expected to fail.
 
 **Tests.** `test_a_read_or_a_mapping_makes_no_other_system_call` and the next, in `tests/system/test_job_reads.py`.

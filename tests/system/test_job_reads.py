@@ -6,7 +6,7 @@ import tempfile
 import unittest
 import zlib
 
-from cluster import Cluster
+from cluster import Cluster, known_bug
 
 MB = 1 << 20
 TILE = 20_000
@@ -188,6 +188,11 @@ class JobReads(unittest.TestCase):
 
     def test_a_program_that_names_no_file_does_not_look_for_the_index(self):
         self.assertEqual(self.output_of(STARTED_CONFINED), "alive")
+
+    @known_bug("a call that names a file makes system calls of the library's own")
+    def test_one_that_opens_a_file_makes_no_other_system_call(self):
+        opens = STARTED_CONFINED.replace("if (count > 1)", 'if (count > 1 && fopen("texture", "r"))')
+        self.assertEqual(self.output_of(opens), "alive")
 
     def test_a_cancelled_thread_ends_at_its_next_read(self):
         self.assertEqual(self.output_of(CANCELLED), "16 reads")

@@ -322,6 +322,10 @@ class Killed(LeftoversTest):
         """Its first stage does just what a monitor with a pipeline of its own does."""
         self.job(f"{SLEEPY} | cat > out &", "--grace=1s", status=125)
 
+    @known_bug("so does a step that has inherited the command's own output, though that is declared")
+    def test_nor_is_the_commands_own_output(self):
+        self.job(f"exec > out 2>&1; echo first; {SLEEPY} &", "--grace=1s", "--output=out", status=125)
+
     def test_the_commands_own_failure_keeps_its_status(self):
         done = self.job("while :; do :; done & exit 3", "--grace=0s", status=3)
         self.assertRegex(done.stderr, rb'status 3.*"bash" was still working')
