@@ -22,5 +22,7 @@ A revocation by capability gives the new one only in its reply. If a group is do
 | No grant until a link is followed | A listing gives capabilities, and clients of 0.5.0 use them |
 | **Blocks of numbers for the children of one grant** | Chosen. Marks for ranges existed already, for recoveries, so old clients understand them. The lists are short enough to need no cursor |
 
+With blocks, a share of 2,000 links that 1,000 users had listed was revoked in 1.2 s, and a user was then removed in 0.7 s. That is one run, with three servers on four busy cores. With 300 users, 0.5.0 never finished.
+
 **What is left.** Grants that 0.5.0 made have no blocks and are in no list of a login. Ending many of them is slow, though it now finishes, and each renewal or removal on an upgraded cluster reads them all.
 Marks are still kept for ever. A block wastes up to three numbers in four, of 2^28.

@@ -229,6 +229,24 @@ class Grants(ClusterTest):
             self.as_guest(*words.split())
         self.as_guest("cat", "/work/b")
 
+    @known_bug("a link that was made in a folder behind one's own link rests on one's login")
+    def test_such_a_link_outlasts_a_renewal(self) -> None:
+        for words in ("mkdir /work", "ln /work /short", "ln /shared/sub /short/reference"):
+            self.as_guest(*words.split())
+        self.cluster.run("user", "renew", self.user)
+        self.as_guest("cat", "/work/reference/f")
+
+    @known_bug("a link keeps an anchor for each link that it was carried through, and dies at the 64th")
+    def test_a_file_is_carried_through_any_number_of_links(self) -> None:
+        with mock.patch.dict(os.environ, self.guest), wick.connect(self.cluster.dir) as guest:
+            guest.link("/current", guest.mkdir("/0"))
+            guest.save("/0/f", b"kept")
+            for version in range(1, 70):
+                folder = guest.mkdir(f"/{version}")
+                guest.link(f"/{version}/f", guest.lookup("/current/f").capability)
+                guest.link("/current", folder)
+                self.assertEqual(guest.read("/current/f"), b"kept", version)
+
     def test_a_job_moves_nothing_between_a_share_and_its_home(self) -> None:
         self.as_guest("mkdir", "/bag")
         self.as_guest("ln", "/bag", "/link")
