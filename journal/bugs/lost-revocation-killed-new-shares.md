@@ -6,8 +6,10 @@
 
 **Cause.** The register gave the same anchors the same number, which the processors still counted as ended.
 
-**Fix.** After a recovery the register passes over every earlier number. The other way was for clients to forget their marks in a new era. But a mark is all that hides what they have cached under that grant, and processors of 0.5.0 would not do it.
+**Fix.** A share that is given after a recovery gets a new number, and so does all that is got through it. The other way was for clients to forget their marks in a new era. But a mark is all that hides what they have cached under that grant, and processors of 0.5.0 would not do it.
 
-**Cost.** Each set of anchors that is used gets one more number. A rename between a folder that was entered before the recovery and one that was entered after it may give `EXDEV`.
+**A regression,** which a check of upgrades found, is mended. The first fix passed over every earlier number, even at the upgrade of a cluster that had once been recovered. A folder that was entered earlier then had another grant than its neighbours, and renames between them gave `EXDEV`.
+
+**Cost.** Processors cache a tree once more if it was shared both before and after a recovery. A plain link that the founder makes is no new share, and still has the bug until the folder is revoked again.
 
 **Test.** `Grants.AShareAfterARecoveryHasNoNumberThatALostRevocationHasEnded`.

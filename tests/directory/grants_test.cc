@@ -430,6 +430,8 @@ TEST(Grants, AShareAfterARecoveryHasNoNumberThatALostRevocationHasEnded) {
     cluster.recover(cluster.names(Role::server));
     cluster.wait_until_serving();
     const Capability old = studio.file;
+    // A rename from a folder that was entered earlier needs the same number.
+    EXPECT_EQ(studio.guest.names.get("/shared/sub").capability, studio.sub);
     studio.share_again();
     for (const GrantId grant : {studio.share.grant, studio.sub.grant})
       EXPECT_EQ(std::ranges::count(before, grant), 0);

@@ -318,6 +318,32 @@ class Shows(ClusterTest):
         self.by(self.ann, "ls", f"{top}/work")
         self.refusal(self.ann, "ls", "/short")
 
+    def test_a_folder_that_an_artist_moved_before_the_show_can_be_reserved(self) -> None:
+        show = f"{self.show}-moved"
+        top = f"/shows/{show}"
+        for folder in ("wip/shot/renders", "done"):
+            self.cluster.run("mkdir", "-p", f"{top}/{folder}")
+        self.by(self.ann, "ln", self.cluster.text("cap", "restrict", top, "rw"), top)
+        self.by(self.ann, "mv", f"{top}/wip/shot", f"{top}/done/shot")
+        self.cluster.run("cap", "revoke", top)
+        self.cluster.run("show", "create", show)
+        for user, role in ((self.lead, "lead"), (self.ann, "artist")):
+            self.cluster.run("show", "grant", show, user, "--role", role)
+        self.by(self.lead, "show", "reserve", f"{top}/done")
+        self.by(self.lead, "put", "-", f"{top}/done/shot/renders/final")
+        self.refusal(self.ann, "rm", f"{top}/done/shot/renders/final")
+
+    @known_bug("a member's link that `backup restore --only` brings back is a plain one")
+    def test_a_lead_whose_folder_is_restored_from_a_backup_still_leads(self) -> None:
+        cluster = self.new_cluster().up(processors=0)
+        lead = {"WICK_LOGIN": cluster.text("user", "add", "lead")}
+        cluster.run("show", "create", "moth")
+        cluster.run("show", "grant", "moth", "lead", "--role", "lead")
+        cluster.run("backup", "create", "backups")
+        cluster.run("rm", "-r", "/shows", env=lead)
+        cluster.run("backup", "restore", "backups", "--only", "/users/lead")
+        cluster.run("show", "members", "moth", env=lead)
+
     def test_a_grant_that_is_refused_leaves_the_old_role(self) -> None:
         grant = (self.lead, "show", "grant", self.show, self.bob, "--role", "artist")
         self.by(*grant, "--path", "shot/assets")

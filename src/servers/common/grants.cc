@@ -15,7 +15,7 @@ constexpr Duration kPatienceWithEnding = 2 * kPatience;
 constexpr size_t kMostKept = 1 << 18;
 constexpr size_t kMostFetchedAtOnce = 256;
 
-// The register gives new numbers after a recovery.
+// The register gives shares new numbers after a recovery.
 std::string question_for(const ServerContext& context, const proto::Derivation& wanted) {
   return big_endian(context.replicas.era()) + wanted.SerializeAsString();
 }

@@ -70,6 +70,7 @@ Result<GrantId> grant_for_share(NameGroup& names, GrantId held, const proto::Anc
   proto::Derivation wanted;
   wanted.set_outer(std::to_underlying(held));
   *wanted.mutable_anchor() = directory;
+  wanted.set_is_share(is_open(Gate::queued_endings, names.group().version()));
   const GrantId grant = WICK_TRY(names.grants().derive(wanted));
   if (grant != GrantId::ended) return grant;
   return fail(Code::bad_capability,

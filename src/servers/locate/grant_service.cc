@@ -82,6 +82,8 @@ GrantService::GrantService(const ServerContext& context, std::function<void()> t
 }
 
 Result<proto::GrantNumber> GrantService::derive(Call& /*call*/, const proto::Derivation& wanted) {
+  // The asker's group has the version, so this one is about to follow.
+  if (wanted.is_share() && !is_open(Gate::queued_endings, group_.version())) return fail(Code::busy);
   ++asked_;
   const auto known = WICK_TRY(
       group_.query([&](View& view) -> Result<std::optional<GrantId>> { return find_grant(view, wanted); }));

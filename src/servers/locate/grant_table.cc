@@ -6,6 +6,7 @@
 
 #include "client/leases/removed_accounts.h"
 #include "protocol/gates.h"
+#include "replica/skipped_numbers.h"
 #include "servers/locate/grant_lists.h"
 #include "servers/locate/member_table.h"
 #include "servers/locate/table.h"
@@ -55,6 +56,7 @@ struct Anchors {
     std::vector<Anchor> sorted(all.begin(), all.end());
     std::ranges::stable_partition(sorted, [&](const Anchor& each) { return each != realm; });
     proto::GrantRecord record;
+    record.set_skipped(skipped);
     for (const Anchor& anchor : sorted) {
       proto::Anchor& wire = *record.add_anchors();
       wire.set_directory(anchor.directory);
@@ -68,6 +70,7 @@ struct Anchors {
 
   std::set<Anchor> all;
   Anchor realm;
+  uint64_t skipped = 0;
 };
 
 // The membership of the show that is their realm. Nothing if they have come through any other show too.
@@ -90,6 +93,7 @@ std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) 
         anchor.generation = wanted.next_generation();
       into.add(anchor);
     }
+    into.skipped = std::max(into.skipped, record.skipped());
     return grant == 0 || !record.anchors().empty();
   };
   Anchors anchors;
@@ -101,6 +105,7 @@ std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) 
     given.renewals = given.account == 0 ? 0 : number_at(view, renewals_key(given.account));
     anchors.add(given);
   }
+  if (wanted.is_share()) anchors.skipped = skipped_numbers(view);
   if (anchors.all.size() > kMostAnchors ||
       std::ranges::any_of(anchors.all, [&](const Anchor& each) { return has_ended(view, each); }))
     return std::nullopt;
@@ -120,19 +125,16 @@ std::optional<Anchors> anchors_for(View& view, const proto::Derivation& wanted) 
   return anchors;
 }
 
-// A number below `least` is passed over. A revocation that has been lost may have ended it in some caches.
-std::optional<GrantId> number_for(View& view, const std::optional<Anchors>& anchors, uint32_t least) {
+std::optional<GrantId> number_for(View& view, const std::optional<Anchors>& anchors) {
   if (!anchors) return GrantId::ended;
   if (anchors->all.empty()) return GrantId::none;
   const uint64_t number = number_at(view, number_key(anchors->record()));
-  return number == 0 || number < least ? std::nullopt : std::optional(GrantId{static_cast<uint32_t>(number)});
+  return number == 0 ? std::nullopt : std::optional(GrantId{static_cast<uint32_t>(number)});
 }
 
 Result<GrantId> derive(Transaction& transaction, const proto::Derivation& wanted) {
   const std::optional<Anchors> anchors = anchors_for(transaction, wanted);
-  const uint32_t least =
-      is_open(Gate::queued_endings, transaction.version()) ? first_sure_number(transaction) : 0;
-  if (const std::optional<GrantId> known = number_for(transaction, anchors, least)) return *known;
+  if (const std::optional<GrantId> known = number_for(transaction, anchors)) return *known;
   const proto::GrantRecord record = anchors->record();
   const GrantId parent{wanted.outer()};
   const GrantId grant = WICK_TRY(number_grant(transaction, record, parent, record_of(transaction, parent)));
@@ -179,7 +181,7 @@ proto::GrantRecord record_of(View& view, GrantId grant) {
 bool has_ended(View& view, const proto::Anchor& anchor) { return has_ended(view, anchor_from(anchor)); }
 
 std::optional<GrantId> find_grant(View& view, const proto::Derivation& wanted) {
-  return number_for(view, anchors_for(view, wanted), first_sure_number(view));
+  return number_for(view, anchors_for(view, wanted));
 }
 
 // A number with no record may have been given out in a history that was lost, and nothing could end it later.

@@ -1,4 +1,4 @@
-// The register of grants, in the locate group. It gives each set of anchors one number, until a recovery.
+// The register of grants, in the locate group. It gives each `GrantRecord` one number, for good.
 //
 // Ending an anchor writes one key. A grant has ended if any of its anchors has, or if its number was skipped.
 // grant_lists.h has the rest of its keys. Numbers are big-endian:

@@ -91,7 +91,10 @@ Result<proto::Nothing> ShowService::set_guard(Call& call, const GuardChange& req
     const stored::Directory child =
         entry.home() ? WICK_TRY(names_.inspect(entry.object())).directory() : stored::Directory();
     const proto::Guard guard = WICK_TRY(next_guard(request.action(), found, child));
-    if (guard == entry.guard()) return proto::Nothing();
+    // A move by an artist, before the folder was a show, has left the home with their rights alone.
+    const bool widens = entry.home() && guard != proto::UNGUARDED && rights_of(entry) == (kRead | kWrite);
+    if (guard == entry.guard() && !widens) return proto::Nothing();
+    if (widens) entry.set_dropped_rights(entry.dropped_rights() & ~kDestroy);
     entry.set_guard(guard);
     Plan plan = amending(call, request.name(), entry);
     if (entry.home()) plan.steps.back().set_set_guard(guard);
