@@ -222,6 +222,14 @@ class Grants(ClusterTest):
         shell(f"cd .{self.tree}; (set -C; echo mine > sub/frame) && rm -r sub", own.path)
         self.assertEqual(self.cluster.text("ls", self.tree), "")
 
+    def test_a_new_file_keeps_its_folder_after_that_has_been_shared_again(self) -> None:
+        home = self.mount()
+        shell("mkdir empty; echo > empty/test; rm empty/test", home / "shared")
+        self.revoke()
+        self.share()
+        with open(home / "shared/empty/frame", "w"):
+            self.assertIn("being created", self.cluster.error("rm", f"{self.tree}/empty"))
+
     @known_bug("a name that was linked from behind one's own link ends when that directory is revoked")
     def test_a_users_own_link_outlasts_their_revocation(self) -> None:
         for words in ("mkdir /work", "put - /work/a", "ln /work /short", "ln /short/a /work/b",

@@ -344,6 +344,17 @@ class Shows(ClusterTest):
         cluster.run("backup", "restore", "backups", "--only", "/users/lead")
         cluster.run("show", "members", "moth", env=lead)
 
+    def test_a_former_members_job_leaves_nothing_in_the_history(self) -> None:
+        script = "exec 3> f; echo spoilt >&3; echo > /wick/began; until [ -e /wick/go ]; do sleep 0.05; done"
+        job = self.by(self.ann, "submit", "--cwd", f"{self.top}/shot", "--output", "f", "sh", "-c", script)
+        eventually(lambda: "began" in self.by(self.ann, "ls", "/"))
+        self.by(self.lead, "show", "revoke", self.show, self.ann)
+        self.by(self.bob, "put", "-", f"{self.top}/shot/f", input=b"final")
+        self.by(self.ann, "mkdir", "/go")
+        self.assertNotEqual(self.cluster.run("wait", job, status=None).returncode, 0)
+        self.assertNotIn("unfinished", self.cluster.text("history", f"{self.top}/shot/f"))
+        self.assertFalse(self.cluster.json("stat", f"{self.top}/shot/f").get("outdated"))
+
     def test_a_grant_that_is_refused_leaves_the_old_role(self) -> None:
         grant = (self.lead, "show", "grant", self.show, self.bob, "--role", "artist")
         self.by(*grant, "--path", "shot/assets")

@@ -43,6 +43,8 @@ Result<std::shared_ptr<void>> OccupiedDirectories::enter(const Capability& direc
   OccupancyRef& known = occupied_[directory.object];
   if (!known) known = std::make_shared<Occupancy>(loop_, directory);
   const OccupancyRef occupancy = known;
+  // A claim ends with the grant through which it was taken, and its holder is not told.
+  if (occupancy->directory.grant != directory.grant) occupancy->stands = false;
   occupancy->directory = directory;
   occupancy->kept_until = loop_.now() + kKeptIdle;
   occupancy->refused = false;

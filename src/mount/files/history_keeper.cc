@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/claims/claimant.h"
 #include "client/files/hash_tree.h"
 #include "mount/files/late_log.h"
 #include "protocol/retry.h"
@@ -195,6 +196,7 @@ HistoryKeeper::HistoryKeeper(const Client& client, LastResorts resorts, bool for
     : loop_(client.session.loop()),
       resorts_(std::move(resorts)),
       client_{client.session, client.login},
+      claimant_(client.claimant),
       for_job_(for_job),
       ended_(std::make_shared<Signal>(loop_)) {
   // No name changes, so an attempt that has been fenced may still do this.
@@ -225,6 +227,11 @@ void HistoryKeeper::keep(const Inode& inode) {
     work.late_log.emplace(inode);
   const bool is_at_risk = !for_job_ && work.draft;
   if (is_at_risk) ++*only_in_memory_;
+  // The mount's own claimant may be refusing every change, but a former member's must still be refused.
+  if (const auto own = claimant_.lock(); own && !own->memberships.empty()) {
+    if (!client_.claimant) client_.claimant = std::make_shared<Claimant>(client_.session);
+    client_.claimant->memberships = own->memberships;
+  }
   client_.session.background().spawn([one, work = std::move(work), resorts = resorts_, client = client_,
                                       for_job = for_job_, ended = ended_,
                                       at_risk = is_at_risk ? only_in_memory_ : nullptr,

@@ -47,6 +47,7 @@ class HistoryKeeper {
   Loop& loop_;
   LastResorts resorts_;
   Client client_;
+  std::weak_ptr<Claimant> claimant_;  // The mount's.
   bool for_job_;
   std::vector<std::shared_ptr<Case>> reported_;  // The first few.
   size_t count_ = 0;

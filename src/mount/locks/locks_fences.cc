@@ -20,7 +20,7 @@ constexpr Duration kPatienceWithShares = 200ms;
 
 Error Locks::lock_lost(const Inode& inode) {
   return {Code::fenced, "the lock on " + quoted_name(inode.entry.name) +
-                            " was lost while this machine could not reach the servers"};
+                            " was lost while this machine could not reach the servers, or with its share"};
 }
 
 bool Locks::Holder::covers(const Processes& processes, pid_t process) const {

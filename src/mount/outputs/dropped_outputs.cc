@@ -126,6 +126,7 @@ void DroppedOutputs::after_failure() {
   // The job's own claimant may be refusing every change by now.
   const Client client =
       Claimant::for_client({tree_.client.session, tree_.client.login, kPatienceAfterFailure});
+  client.claimant->memberships = tree_.client.claimant->memberships;
   std::ignore = mark(client, true);
 }
 
