@@ -5,6 +5,7 @@
 #include "client/claims/claimant.h"
 #include "client/claims/name_claim.h"
 #include "directory/name_space.h"
+#include "platform/sim/memory_disk.h"
 #include "run/studio.h"
 #include "wick/user_service.h"
 
@@ -22,11 +23,9 @@ void restart_servers(Studio& studio, Duration away) {
   for (const std::string& server : kServers) studio.cluster.start(server);
 }
 
-// Each commit then waits behind another's, as on a busy disk.
-void keep_disks_slow(Studio& studio, Duration sync) {
-  for (;; studio.sleep(sync + 5ms)) {
-    for (const std::string& server : kServers) studio.cluster.machine(server).stall_disk(sync);
-  }
+void slow_disks_down(Studio& studio, Duration for_each_call) {
+  for (const std::string& server : kServers)
+    dynamic_cast<sim::MemoryDisk&>(studio.cluster.machine(server).disk()).set_delay(for_each_call);
 }
 
 TEST(Outages, ALogThatTheServersHaveErasedMeanwhileIsSavedAgain) {
@@ -104,10 +103,8 @@ TEST(Outages, ATaskWithALongLogEndsOnSlowDisks) {
       return 0;
     });
     studio.sleep(1s);
-    Threads disks(studio.cluster.loop());
-    disks.spawn([&] { keep_disks_slow(studio, 2500ms); });
+    slow_disks_down(studio, 1300ms);
     EXPECT_EQ(must(studio.jobs().result(job, studio.now() + 2min)).status, 0);
-    disks.cancel();
     EXPECT_TRUE(must(studio.jobs().wait(job)).out == kLongLog);
   });
 }
@@ -153,7 +150,7 @@ TEST(Outages, ALicensedServiceStaysOnSlowDisks) {
     const Capability service = start_licensed_service(studio, 1);
     studio.sleep(2s);
     Threads load(studio.cluster.loop());
-    load.spawn([&] { keep_disks_slow(studio, 1500ms); });
+    slow_disks_down(studio, 700ms);
     for (int index = 0; index < 8; ++index) {
       load.spawn([&] {
         for (;; studio.sleep(studio.random(1s))) std::ignore = studio.try_submit(lasting(0s));
