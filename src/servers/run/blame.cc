@@ -37,7 +37,8 @@ void Blame::count_failure(Job& job, uint32_t task, Processor& processor, const E
   for (Job::Failure& earlier : failures) {
     if (ran && earlier.cause == Ending::NOT_STARTED) settle(job, earlier);
   }
-  const bool is_blameless = cause == Ending::LOST || ending.met_outage();
+  const bool is_blameless =
+      cause == Ending::LOST || ending.met_outage() || (processor.is_old && job.tasks.is_led(task));
   failures.push_back({processor.id(), processor.succeeded, cause, is_blameless});
   if (is_blameless) return;
   ++processor.failed;

@@ -10,6 +10,7 @@ namespace wick::run {
 struct Holds {
   uint64_t whole = 0;
   uint64_t gpus = 0;
+  bool bars_old = false;  // The task in hand needs a processor of this release.
 
   bool has_place_for(const stored::Job& waiting) const {
     return (whole == 0 && Need::of(waiting).reserves_anything()) || (gpus == 0 && waiting.gpus() != 0);
@@ -19,7 +20,8 @@ struct Holds {
     if (whole == 0 && processor.has_free_gpus(waiting)) whole = processor.id();
   }
   bool admit(const stored::Job& later, const Processor& processor) const {
-    return processor.id() != whole && (later.gpus() == 0 || processor.id() != gpus);
+    return !(bars_old && processor.is_old) && processor.id() != whole &&
+           (later.gpus() == 0 || processor.id() != gpus);
   }
 };
 

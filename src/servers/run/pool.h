@@ -61,6 +61,7 @@ struct Processor {
   Need reserved_for_good;
   uint64_t last_used = 0;
 
+  bool is_old = false;  // By its last pulse it is of 0.5.0, and so refuses a task that a lead has retried.
   bool answering = false;
   bool cut_off = false;   // From another group's leader, by its own word. Its tasks would fail.
   Duration silence = {};  // Counts only while this server runs and leads.

@@ -1,6 +1,7 @@
 // Puts the run service together, and serves its processors.
 #include "servers/run/run_server.h"
 
+#include "protocol/gates.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "servers/common/pass_check.h"
@@ -33,6 +34,7 @@ class PoolService : public proto::PoolService {
     Processor& processor =
         *WICK_TRY(heartbeat.leaving() ? farm->membership.leave(heartbeat.boot())
                                       : farm->membership.hear(heartbeat.boot(), call.capability, call.from));
+    processor.is_old = !is_open(Gate::shows, call.version);
     farm->membership.note_cut_off(processor, heartbeat.cut_off());
     if (farm->limits.hear(processor.id(), heartbeat)) farm->attempts.dispatch();
     for (const proto::Fence& fence : heartbeat.running()) {

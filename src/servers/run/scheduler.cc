@@ -149,13 +149,21 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, Holds held) {
   return place(job, [&](const Processor& each) { return held.admit(job.record, each); });
 }
 
+// If there is none, the task is better refused, which says why, than left to wait.
+bool Scheduler::needs_new_processor(const Job& job, uint32_t task) const {
+  return job.tasks.is_led(task) &&
+         pool_.any_up([&](const Processor& each) { return !each.is_old && may_run(job, each); });
+}
+
 std::optional<Scheduler::Choice> Scheduler::choose(Job& job, Holds held) {
   const std::optional<uint32_t> again = job.tasks.first_after_failure();
   if (!again) job.retry_waiting_since = kNever;
+  held.bars_old = again && needs_new_processor(job, *again);
   if (Processor* processor = again ? place_again(job, *again, held) : nullptr)
     return Choice{&job, *again, processor};
   const std::optional<uint32_t> fresh = job.tasks.first_fresh();
   if (!fresh) return std::nullopt;
+  held.bars_old = needs_new_processor(job, *fresh);
   const auto suits = [&](const Processor& each) {
     return held.admit(job.record, each) && (!again || each.failures_in_a_row < kDoubtfulAfter);
   };

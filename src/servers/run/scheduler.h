@@ -47,6 +47,7 @@ class Scheduler {
   Processor* place_service(const Job& job);
   Processor* place_again(Job& job, uint32_t task, Holds held);
   bool lacks_units(const Job& job, std::set<std::string_view>& awaited) const;
+  bool needs_new_processor(const Job& job, uint32_t task) const;
   bool is_promised(const proto::LimitUse& wanted) const;
   uint64_t hold_for(Job& job);
 
