@@ -198,7 +198,7 @@ TEST(Outages, AServiceStaysIfTheOtherProcessorsHaveTheSameTrouble) {
   // One server leads the service's port, and one the queue.
   for (const std::string& server : kServers) {
     SCOPED_TRACE(server);
-    Studio::test_seeds({.processors = 3}, [&](Studio& studio) {
+    const auto body = [&](Studio& studio) {
       studio.drop_bypasses();
       const Capability run_pass = studio.cluster.client().login.run_pass;
       const Capability service = studio.submit(std::bind_front(serve, run_pass), {.service = true});
@@ -209,7 +209,8 @@ TEST(Outages, AServiceStaysIfTheOtherProcessorsHaveTheSameTrouble) {
       studio.cluster.world().heal();
       studio.sleep(10s);
       EXPECT_EQ(studio.executions(service), 1);
-    });
+    };
+    for (const uint64_t seed : seeds(4)) Studio::test(seed, {.processors = 3}, body);
   }
 }
 

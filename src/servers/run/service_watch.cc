@@ -11,6 +11,7 @@ constexpr Duration kTick = 250ms;
 constexpr int kTicksOfSilence = 6;
 // By then the others are asked, and they have as long again to answer.
 constexpr int kTicksUntilDoubt = kTicksOfSilence / 2;
+constexpr int kPromptRounds = 2;
 constexpr size_t kOthersAsked = 4;
 constexpr Duration kTimeToRestart = 2s;
 static_assert((kTicksOfSilence + 1) * kTick + kCacheLease + kPortLease + 1s <= 5s,
@@ -82,11 +83,24 @@ void ServiceWatch::ask_for_life(uint64_t id) {
   trouble.unanswered = 0;
   trouble.cut_off = answer->cut_off();
   if (answer->has_cut_off_from()) trouble.group = answer->cut_off_from();
-  trouble.stays_cut_off = trouble.others_do_better && others_did_better;
+  trouble.stays_cut_off = trouble.others_do_better && others_did_better &&
+                          (!trouble.was_shared || trouble.rounds > kTicksOfSilence);
+}
+
+// If the others were in trouble too, the processor gets its whole time again, since they recover one by one.
+void ServiceWatch::note_better(Trouble& trouble) {
+  if (trouble.others_do_better) return;
+  if (trouble.rounds <= kPromptRounds || trouble.was_shared) {
+    trouble.others_do_better = true;
+  } else {
+    trouble = {
+        .number = ++troubles_begun_, .cut_off = trouble.cut_off, .group = trouble.group, .was_shared = true};
+  }
 }
 
 // A few are asked, since some may have gone with it.
-void ServiceWatch::ask_others(uint64_t id, const Trouble& trouble) {
+void ServiceWatch::ask_others(uint64_t id, Trouble& trouble) {
+  ++trouble.rounds;
   std::vector<uint64_t> others;
   std::ignore = pool_.any_up([&](const Processor& other) {
     if (other.id() != id) others.push_back(other.id());
@@ -98,8 +112,7 @@ void ServiceWatch::ask_others(uint64_t id, const Trouble& trouble) {
     std::swap(others.back(), others[context_.loop().random_below(others.size())]);
     threads_.spawn([this, id, launch, other = others.back(), number = trouble.number] {
       const Result<proto::Prepared> answer = probe(other, launch, kTicksUntilDoubt * kTick);
-      if (answer && !answer->missed_group() && troubles_[id].number == number)
-        troubles_[id].others_do_better = true;
+      if (answer && !answer->missed_group() && troubles_[id].number == number) note_better(troubles_[id]);
     });
   }
 }

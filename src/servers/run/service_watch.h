@@ -24,6 +24,8 @@ class ServiceWatch {
     int unanswered = 0;  // In ticks, so that time in which this server was paused does not count.
     bool cut_off = false;
     std::optional<uint32_t> group = {};  // From whose leader, if it says.
+    bool was_shared = false;
+    int rounds = 0;  // How often others have been asked.
     bool others_do_better = false;
     bool stays_cut_off = false;  // It has said so again since they did.
   };
@@ -32,7 +34,8 @@ class ServiceWatch {
   bool keep_room_elsewhere(const Placement& attempt);
   Result<proto::Prepared> probe(uint64_t id, const proto::Launch& launch, Duration patience);
   void ask_for_life(uint64_t id);
-  void ask_others(uint64_t id, const Trouble& trouble);
+  void ask_others(uint64_t id, Trouble& trouble);
+  void note_better(Trouble& trouble);
   void tick(Processor& processor);
 
   ServerContext& context_;
