@@ -60,6 +60,55 @@ TEST(Outages, AKilledTaskEndsAlthoughItsSavesNeverDo) {
   });
 }
 
+Body stalling() {
+  return [](Execution& run) {
+    run.process.stall_saves();
+    return run.exit_after(5s);
+  };
+}
+
+TEST(Outages, SoDoesOneThatIsLongPastItsTimeLimit) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    Command command = studio.command(stalling());
+    command.time_limit = 1min;
+    const Capability job = must(studio.jobs().submit(command));
+    EXPECT_EQ(must(studio.jobs().result(job, studio.now() + 12min)).cause, Ending::TIME_LIMIT);
+  });
+}
+
+TEST(Outages, ButItsSavesGetTheirTimeOnceTheServersAreBack) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    Command command = studio.command(stalling());
+    command.time_limit = 3s;
+    const Capability job = must(studio.jobs().submit(command));
+    studio.sleep(1s);
+    restart_servers(studio, 2min);
+    studio.sleep(10s);
+    EXPECT_EQ(must(studio.jobs().status(job)).state(), proto::RUNNING);
+    EXPECT_EQ(must(studio.jobs().result(job, studio.now() + 1min)).cause, Ending::TIME_LIMIT);
+  });
+}
+
+TEST(Outages, AServiceThatIsRefusedAtOnceStillPauses) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const auto refused = [](Execution& run) {
+      run.process.lose_a_file({Code::unavailable, "no disk works"});
+      return 1;
+    };
+    const Capability service = studio.submit(refused, {.service = true});
+    studio.sleep(20s);
+    EXPECT_LT(studio.executions(service), 10);
+  });
+}
+
+TEST(Outages, WhoeverOnlyLooksSeesThatTheOnlyProcessorHasGone) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    studio.cluster.kill("p0");
+    EXPECT_TRUE(studio.cluster.eventually(
+        [&] { return studio.processors_in(proto::ProcessorStatus::DOWN) == 1; }, 15s));
+  });
+}
+
 TEST(Outages, TasksThatFailInOneSetNobodyAside) {
   Studio::test({.processors = 4, .slots = 4}, [](Studio& studio) {
     const Client other = studio.add_user("other");

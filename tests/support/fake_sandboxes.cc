@@ -5,6 +5,7 @@
 #include <csignal>
 #include <utility>
 
+#include "protocol/outage.h"
 #include "servers/process/endings.h"
 #include "wick/threads.h"
 
@@ -53,7 +54,8 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
 
   SettledFiles settle(const Verdict& verdict) override {
     changed_.wait_for([this] { return !saves_stall_; });
-    if (!saved_ || ending_->cause() != Ending::EXITED || ending_->status() != 0) return {saved_};
+    if (!saved_ || ending_->cause() != Ending::EXITED || ending_->status() != 0)
+      return {.saved = saved_, .met_outage = !saved_ && is_outage(saved_.error())};
     HeldOutputs held;
     if (publish_) held["/output"] = Entry{.kind = EntryKind::file, .size = 1};
     const auto has_looked_at = [](const std::string&) { return true; };

@@ -8,6 +8,8 @@
 namespace wick::mount {
 namespace {
 
+constexpr uint64_t kOnePage = 4096;
+
 bool is_plainly_saved(const Inode& inode) { return !inode.writing && !inode.follows; }
 
 // False if the request is still to be answered.
@@ -36,7 +38,10 @@ Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode
     if (wider.pages.size() > read.size() && answer_with_fill(tree, request, *inode, read.begin, wider))
       return {};
   }
-  return read_file(tree, request, inode, read.begin, read.size());
+  Result<void> given = read_file(tree, request, inode, read.begin, read.size());
+  // No program sees the error of a read ahead, since Linux then asks for a page that it needs by itself.
+  if (!given && given.error().code == Code::corrupt && read.size() > kOnePage) return request.refuse(EIO);
+  return given;
 }
 
 }  // namespace wick::mount

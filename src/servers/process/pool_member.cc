@@ -308,6 +308,9 @@ void PoolMember::keep_pulsing() {
     const Result<void> answered = pulse(loop_.now() + kCallTimeout);
     waiting_for_ = answered ? "" : "the run service: " + answered.error().message;
     if (!answered) last_failed_pulse_ = loop_.now();
+    if (!answered && is_outage(answered.error())) {
+      for (const auto& [epoch, attempt] : attempts_) attempt.process->renew_patience();
+    }
     // A refusal means that this processor has been expelled, or replaced by another boot.
     const bool refused =
         !answered && (answered.error().code == Code::denied || answered.error().code == Code::bad_capability);

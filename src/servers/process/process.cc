@@ -63,6 +63,8 @@ bool Process::was_given(const SegmentMemory& segment) const {
   return std::ranges::any_of(order_.segments, [&](const auto& each) { return each.get() == &segment; });
 }
 
+void Process::renew_patience() { give_up_at_ = std::max(give_up_at_, loop_.now() + kPatienceWithKilled); }
+
 void Process::wait_until_settled() {
   exited_.wait_for([this] { return sandbox_ == nullptr; });
 }
@@ -277,8 +279,12 @@ void Process::live() {
 std::string Process::await_files(Ending& ending, Threads& last_pass, Threads& settling) {
   const auto judged = std::make_shared<std::pair<Ending, std::string>>(ending, "");
   settling.spawn([this, judged, &last_pass] { judged->second = judge_files(judged->first, last_pass); });
+  if (order_.time_limit > 0s)
+    give_up_at_ =
+        std::min(give_up_at_, std::max(born_ + order_.time_limit, loop_.now()) + kPatienceWithOutputs);
   while (!settling.join(loop_.now() + kOwnerCheckPause)) {
     if (loop_.now() < give_up_at_) continue;
+    if (!terminated_) kill(Ending::TIME_LIMIT, "its files were still not saved long after its time limit");
     in_doubt_ = !client_.login.fence;
     ending.set_met_outage(true);
     if (!publishes_outputs_) return "the servers had not answered for all that it wrote";

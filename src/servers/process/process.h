@@ -40,7 +40,9 @@ class Process {
   void wait_for_exit();
   // Blocks while its files are still being saved, which may outlast its end if it was killed.
   void wait_until_settled();
-  // Whether it has been killed, and has waited long enough for the servers since.
+  // For when its end could not be reported, so that giving its saves up would gain nothing.
+  void renew_patience();
+  // Whether it has been killed or is out of time, and has waited long enough for the servers since.
   bool is_out_of_patience() const { return loop_.now() >= give_up_at_; }
   const Client& client() const { return client_; }
 

@@ -23,8 +23,9 @@ Progress judge_service(const Placement& attempt, Instant now) {
   TaskTable::Task task = job.tasks[attempt.task()];
   // Its processor knows its age, which a new leader does not.
   const Ending& ending = attempt.ending();
-  const bool quick = ending.cause() != Ending::LOST && !ending.met_outage() &&
-                     ending.exited_us() < uint64_t{kSoundRun / 1us};
+  const bool has_lapsed = ending.cause() == Ending::KILLED && ending.met_outage();
+  const bool quick =
+      ending.cause() != Ending::LOST && !has_lapsed && ending.exited_us() < uint64_t{kSoundRun / 1us};
   if (quick && task.retries == kMostQuickEnds) return proto::FAILED;
   if (quick) job.not_before = now + kFirstPause * (1 << std::min<int>(task.retries, kMostDoublings));
   task.retries = quick ? task.retries + 1 : 0;

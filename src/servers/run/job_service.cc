@@ -50,6 +50,7 @@ Result<void> JobService::verify(Call& call) {
 Result<JobService::Subject> JobService::subject(const Call& call) {
   if (!owns(call.object())) return fail(Code::invalid, "that capability is not for a job");
   std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+  farm->membership.note_look(call.from);
   std::shared_ptr<Job> job = WICK_TRY(farm->jobs.find(sequence_of(call.object())));
   farm->steering.wait_until_settled(*job);
   if (job->record.forgotten()) return no_such_job();
@@ -64,6 +65,7 @@ Result<std::shared_ptr<Farm>> JobService::farm_for(const Call& call, ObjectKind 
                                                              : "this needs a login's run pass");
   }
   std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+  farm->membership.note_look(call.from);
   // A service that asks about its caller would take the refusal for the answer.
   if (call.operation != kCheckAttemptCall) WICK_TRY(farm->attempts.admit_caller(call.attempt));
   return farm;

@@ -85,6 +85,10 @@ void Membership::note_contact(Address from) {
   if (servers_isolation_ > 0s && !is_beside_a_server(from)) servers_isolation_ = {};
 }
 
+void Membership::note_look(Address from) {
+  if (isolation_ > 0s && !is_beside_a_server(from)) isolation_ = {};
+}
+
 // Trouble that every other machine has is no one machine's fault.
 bool Membership::are_servers_cut_off() const {
   if (servers_isolation_ <= kIsolatedAfter) return false;

@@ -16,9 +16,10 @@ class Membership {
   void start();
   void close() { threads_.cancel(); }
 
-  // For a call from a processor or a newcomer, or from a client that awaits a job's end. Looking changes
-  // nothing.
+  // For a call from a processor or a newcomer, or from a client that awaits a job's end.
   void note_contact(Address from);
+  // For any other client's call. It never decides that several machines have gone.
+  void note_look(Address from);
   // Notes a sign of life, and takes a new boot into the pool. `denied` for one that has been replaced, or
   // whose name is another's. May block, before it changes anything.
   Result<Processor*> hear(const proto::Boot& boot, const Capability& pool_pass, Address from);
