@@ -12,5 +12,5 @@
 
 **Cost.** A processor whose own link keeps failing is not set aside for the tasks that fail meanwhile.
 
-**Tests.** `tests/system/test_outages.py` and `tests/run/outages_test.cc`. The first replaces two tests of `test_mount_writers.py`, one of which required a close to fail after 30 s.
+**Tests.** `tests/system/test_outages.py` and `tests/run/outages_test.cc`. The first replaces a test of `test_mount_writers.py` that required a close to fail after 30 s.
 A test of `test_jobs.py` that required a `chmod` to time out now requires it to be awaited and made.

@@ -2,9 +2,11 @@
 
 import os
 import re
+import signal
+import time
 from pathlib import Path
 
-from cluster import CORES, SANITIZED, eventually
+from cluster import CORES, SANITIZED, eventually, pids_of
 from deaths import DeathsTest
 from mounts import shell
 
@@ -194,6 +196,32 @@ mapped("third")""")
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
         self.cluster.run("restore", f"{self.name}/frame")
         self.assertEqual((self.b / "frame").read_text(), "whole\n")
+
+    def close_while_storage_is_down(self) -> bool:
+        """Whether a job's close returned without the servers. They then stay away for 32 s."""
+        (self.a / "frame").write_text("old")
+        (self.a / "started").unlink(missing_ok=True)
+        (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
+                                            touch started; sleep 600 3>&- & wait""")
+        command = f"bash careless {os.urandom(8).hex()}"
+        job = self.cluster.text("submit", "--cwd", self.name, "--", *command.split())
+        eventually((self.b / "started").exists)
+        eventually(lambda: len(pids_of(command)) == 1)
+        self.cluster.run("fault", "kill", "s0", "s1", "s2")
+        given_up = time.monotonic() + 29
+        os.kill(pids_of(command)[0], signal.SIGUSR1)
+        eventually(lambda: not pids_of(command) or time.monotonic() > given_up, 90)
+        was_behind = not pids_of(command)
+        time.sleep(32 if was_behind else 0)
+        for server in ("s0", "s1", "s2"):
+            self.cluster.run("node", "start", server)
+        self.cluster.run("wait", job)
+        self.assertEqual((self.b / "frame").read_text(), "whole\n")
+        return was_behind
+
+    def test_an_isolated_jobs_close_returns_in_an_outage_and_is_saved_after_it(self) -> None:
+        # A close goes behind the job only while its claim lasts, and a busy machine may miss that.
+        self.assertTrue(any(self.close_while_storage_is_down() for _ in range(3)))
 
     def test_memory_stays_bounded_while_a_job_writes_and_reads_a_large_file(self) -> None:
         self.cluster.write_settings(file_cache="256M")  # Otherwise the cache grows with the machine.
