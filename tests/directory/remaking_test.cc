@@ -209,6 +209,32 @@ TEST(RemakingCases, ARestoreFindsWhatHasGoneIntoItsNewTopAndFollowsNoRepointedLi
   });
 }
 
+TEST(RemakingCases, ARestoreDoesNotEmptyAFolderThatHasTakenItsParentsName) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    must(names.write({names.make("/shot/v1"), {"1"}}, "plate"));
+    const int64_t time = mark_time(cluster);
+    must(names.rename(names.at("/shot"), names.at("/x")));
+    must(names.rename(names.at("/x/v1"), names.at("/shot")));
+    must(names.remove_tree(names.at("/x")));
+    const Picture hoisted = must(picture_of(names, "/shot"));
+    EXPECT_CODE(trees::restore_at(names.client(), names.at("/shot"), time, {}), Code::version_conflict);
+    EXPECT_EQ(must(picture_of(names, "/shot")), hoisted);
+  });
+}
+
+TEST(RemakingCases, ARestoreFollowsNoLinkInAFolderThatHasBeenSwapped) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    must(names.link({names.make("/live"), {"shot"}}, names.make("/old")));
+    must(names.link({names.make("/next"), {"shot"}}, names.make("/new")));
+    const int64_t time = mark_time(cluster);
+    must(names.rename(names.at("/live"), names.at("/previous")));
+    must(names.rename(names.at("/next"), names.at("/live")));
+    must(names.write(names.at("/new/work"), "today"));
+    EXPECT_CODE(trees::restore_at(names.client(), names.at("/live/shot"), time, {}), Code::version_conflict);
+    EXPECT_TRUE(names.lookup(names.at("/new/work")));
+  });
+}
+
 TEST(RemakingCases, ARollbackJoinsAndPartsNamesWithTheSameBytes) {
   with_names([](SimCluster&, NameSpace& names) {
     const Target show{names.make("/show")};

@@ -66,7 +66,7 @@ Result<void> require_not_repointed(const Client& client, const Capability& direc
       }));
   if (!led_elsewhere) return {};
   return fail(Code::version_conflict,
-              "the link " + quoted_name(link.name) + " led elsewhere then; give the directory's own path");
+              quoted_name(link.name) + " led elsewhere then; give the directory's own path");
 }
 
 }  // namespace
@@ -76,13 +76,19 @@ Result<PastTop> top_at_time(const Client& client, const Target& tree, int64_t ti
   PastTop top{.past = WICK_TRY(names.lookup({tree.start}))};
   top.present = top.past;
   size_t first = 0;  // Of the names after the last link.
+  std::vector<std::pair<Capability, Entry>> unchecked;
   for (size_t depth = 0; top.present && depth < tree.names.size(); ++depth) {
     WICK_TRY(name_calls::require_directory(*top.present));
     const Capability directory = top.present->capability;
     top.present = WICK_TRY(entry_if_any(names, directory, tree.names[depth]));
-    if (!top.present || (top.present->home && !top.present->sealed)) continue;
-    if (top.present->kind == EntryKind::directory && top.present->capability.allows(kRead | kWrite))
-      WICK_TRY(require_not_repointed(client, directory, *top.present, time));
+    if (!top.present) break;
+    unchecked.emplace_back(directory, *top.present);
+    if (top.present->home && !top.present->sealed) continue;
+    // A link also leads elsewhere if a folder above it has been swapped.
+    if (top.present->kind == EntryKind::directory && top.present->capability.allows(kRead | kWrite)) {
+      for (const auto& [parent, entry] : std::exchange(unchecked, {}))
+        WICK_TRY(require_not_repointed(client, parent, entry, time));
+    }
     top.past = *top.present;
     first = depth + 1;
   }

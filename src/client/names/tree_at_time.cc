@@ -54,6 +54,14 @@ class TreeAtTime {
     return found->second.past;
   }
 
+  // Whether one of the past tree's names stood for the directory, which may have been moved out since.
+  bool had(const Capability& folder) const {
+    const auto is_it = [&](const Event& event) { return event.identity.first == folder.object; };
+    return std::ranges::any_of(directories_, [&](const auto& each) {
+      return each.second.is_settled && std::ranges::any_of(each.second.events, is_it);
+    });
+  }
+
   // What has come by a move of which the history has no first half may be from a name that stays as it is.
   // Removing it would leave the tree with neither name.
   Result<std::set<PlaceOfName>> spare_strays() {
@@ -344,6 +352,10 @@ Result<RolledBack> trees::restore_at(const Client& client, const Target& tree, i
   TreeAtTime past(client, time, progress, options.remark);
   const Capability& past_top = top.past.capability;
   WICK_TRY(past.read(past_top, is_in_place ? top.present->capability : past_top));
+  // It cannot be put back inside itself, and filling it would remove its own files.
+  if (is_in_place && past.had(top.present->capability))
+    return fail(Code::version_conflict,
+                "this directory was inside the one that had its name then; move it back there first");
   if (!top.is_sure && WICK_TRY(past(past_top)).entries.empty())
     return fail(Code::not_found, "the history has no such directory at that time, so nothing was changed");
   if (!top.is_sure && !tree.names.empty() && options.remark)
