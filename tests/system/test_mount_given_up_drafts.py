@@ -72,6 +72,16 @@ class GivenUpDrafts(MountTest):
             self.holder(self.b, "f = open('lock', 'a'); fcntl.flock(f, fcntl.LOCK_EX)")
             self.assertEqual(job.communicate(b"\n")[0], b"refused\n")
 
+    def test_so_has_one_in_which_a_killed_tool_left_its_number(self):
+        script = """exec 2> /dev/null; bash -c 'exec > lock; echo $$; kill -9 $$'
+            exec 9< lock; flock 9; echo ready; read"""
+        with self.cluster.start("run", "--cwd", self.name, "--", "bash", "-c", script, stdin=subprocess.PIPE,
+                                stdout=subprocess.PIPE) as job:
+            self.assertEqual(job.stdout.readline(), b"ready\n")
+            rival = subprocess.run(["flock", "-n", "lock", "true"], cwd=self.b)
+            job.communicate(b"\n")
+        self.assertEqual((rival.returncode, job.returncode), (1, 0))
+
     def test_a_readers_lock_leaves_a_killed_writers_half_held(self):
         (self.a / "old").write_text("good")
         done = self.job("""for name in old new; do

@@ -225,7 +225,7 @@ Result<bool> is_still_reserved(const Client& client, const Inode& inode) {
 }
 
 // The caller has the inode's turn.
-Result<void> name_new_file(Core& core, Inode& inode) {
+Result<void> name_new_file(Core& core, Inode& inode, bool is_exclusive) {
   if (inode.writing && inode.writing->is(DraftState::queued)) core.sink.flush();
   if (core.drafts.awaits_first_line(inode)) core.drafts.stop_holding(inode);
   // A declared output has no stored file until its task ends.
@@ -236,7 +236,7 @@ Result<void> name_new_file(Core& core, Inode& inode) {
   if (inode.writing->is_given_up()) return fail(Code::io, "its first version could not be saved");
   // A killed writer's half stays held under a reader's lock. Its task fails if another machine makes the
   // name.
-  if (inode.writing->is(DraftState::held) && inode.entry.size > 0) return {};
+  if (!is_exclusive && inode.writing->is(DraftState::held) && inode.entry.size > 0) return {};
   if (inode.writing->handles == 0) core.drafts.stop_holding(inode);
   if (inode.entry.version != 0 || !inode.writing || inode.writing->is(DraftState::saved)) return {};
   if (inode.writing->spoiled()) return fail(inode.writing->failure());
@@ -408,7 +408,7 @@ Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
     if (is_given_up(*inode) && !is_takers && !is_forsaken(*inode)) continue;
     // A file that can never be named fails at its own save, and need not fail the lock.
     if (const Result<void> named =
-            is_takers && may_have_rival(*inode) ? prepare_to_lock(core, *inode) : Result<void>();
+            is_takers && may_have_rival(*inode) ? prepare_to_lock(core, *inode, false) : Result<void>();
         !named && may_pass(named.error()))
       return named;
     // Nobody can read a stranger's log through its descriptor, and its appends go to any version.
@@ -426,13 +426,13 @@ Result<void> update_for_lock(Core& core, Inode& locked, const Takers& takers) {
   return {};
 }
 
-Result<void> prepare_to_lock(Core& core, Inode& inode) {
+Result<void> prepare_to_lock(Core& core, Inode& inode, bool is_exclusive) {
   Semaphore::Held turn;
   if (inode.entry.version == 0) {
     core.drafts.wait_for_releases();
     if (!inode.parent || !core.sink.holds({inode.parent, inode.entry.name})) WICK_TRY(revive(core, inode));
     turn = WICK_TRY(core.drafts.take_turn_to_save(inode));
-    WICK_TRY(name_new_file(core, inode));
+    WICK_TRY(name_new_file(core, inode, is_exclusive));
   }
   take_stored_number(core, inode);
   return {};

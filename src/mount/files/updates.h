@@ -22,7 +22,7 @@ Result<void> update_open_files(Core& core, const Inode& parent, const Entry& ent
 
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.
-Result<void> prepare_to_lock(Core& core, Inode& inode);
+Result<void> prepare_to_lock(Core& core, Inode& inode, bool is_exclusive);
 // For a lock that has been granted. Publishes its file if that is private, and marks it as displaced if it
 // has left its name. Then updates it, and all that are open for writing, since the lock may guard them.
 // Blocks.
