@@ -17,9 +17,11 @@ All runs were on one 32-core virtual machine with Linux 7.3, beside builds and o
 
 | Conditions | Result |
 | --- | --- |
-| About 3 cores' share, at a load of 150 | 5 calls used up their 8 s. One was a snapshot. Four removed a user, which then told every ended grant again, and [no longer does](finishing-a-revocation.md) |
+| About 3 cores' share, at a load of 150 | 5 calls used up their 8 s. One was a snapshot. Four removed a user |
 | Beside builds | Passed, in 785 s |
 | In the whole suite, at a load of about 100 | Passed, in 825 s |
+| In the whole suite again, at about 90 | Passed |
+| Three at once, at about 80 | All failed, only for removals of users that used up their 8 s. [The cause](bugs/endings-waited-for-each-others-leases.md) has been mended since |
 
 ## New ones
 

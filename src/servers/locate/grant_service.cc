@@ -42,8 +42,10 @@ class GrantService::Teller {
     }
   }
 
-  Result<void> finish() {
+  // Others may take the turn during the wait, or each ending would wait for the leases of all before it.
+  Result<void> finish(Semaphore::Held turn = {}) {
     WICK_TRY(send());
+    turn = {};
     // The notices name no directory, so answers that a cache has handed on are left to run out.
     if (has_told_) service_.context_.loop().sleep_for(kCacheLease);
     return {};
@@ -175,24 +177,24 @@ Result<void> GrantService::tell_of_all_ended() {
 Result<void> GrantService::finish_endings() {
   if (!is_open(Gate::queued_endings, group_.version())) return tell_of_all_ended();
   const uint64_t through = WICK_TRY(group_.latest_index());
-  const Semaphore::Held turn = telling_.acquire(1, context_.loop().now() + kLongestWaitToTell);
-  if (!turn) return fail(Code::busy, "the groups are still being told of the shares that have ended");
-  const auto history = WICK_TRY(group_.query([&](View& view) -> Result<std::optional<proto::GrantHistory>> {
-    return history_to_tell(view, context_.replicas.era());
-  }));
-  if (history) {
-    WICK_TRY(tell_of_all_ended());
-    proto::ToldLists told;
-    *told.mutable_all_of() = *history;
-    WICK_TRY(commit_told(std::move(told)));
-  }
   for (;;) {
+    Semaphore::Held turn = telling_.acquire(1, context_.loop().now() + kLongestWaitToTell);
+    if (!turn) return fail(Code::busy, "the groups are still being told of the shares that have ended");
+    const auto history = WICK_TRY(group_.query([&](View& view) -> Result<std::optional<proto::GrantHistory>> {
+      return history_to_tell(view, context_.replicas.era());
+    }));
+    if (history) {
+      WICK_TRY(tell_of_all_ended());
+      proto::ToldLists told;
+      *told.mutable_all_of() = *history;
+      WICK_TRY(commit_told(std::move(told)));
+    }
     proto::ToldLists queued = WICK_TRY(
         group_.query([&](View& view) -> Result<proto::ToldLists> { return queued_lists(view, through); }));
     if (queued.lists().empty()) return {};
     Teller teller(*this);
     for (const std::string& list : queued.lists()) WICK_TRY(teller.add_list(list));
-    WICK_TRY(teller.finish());
+    WICK_TRY(teller.finish(std::move(turn)));
     WICK_TRY(commit_told(std::move(queued)));
   }
 }
