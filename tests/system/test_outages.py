@@ -7,6 +7,7 @@ import time
 import unittest
 
 from cluster import BUILD, ClusterTest, eventually, pids_of
+from failing_disks import spoil
 
 SERVERS = ("s0", "s1", "s2")
 # It does its work at SIGUSR1. Its shell has opened the output by then.
@@ -70,7 +71,8 @@ class OutageTest(ClusterTest):
     @unittest.skipUnless(os.geteuid() == 0, "mounting the disk needs root")
     def test_a_task_that_ignores_a_refusal_fails_and_keeps_its_old_output(self):
         cluster = self.new_cluster().up(processors=1)
-        cluster.run("put", "-", "input", input=os.urandom(3 << 20))
+        data = os.urandom(3 << 20)
+        cluster.run("put", "-", "input", input=data)
         cluster.run("put", "-", "output", input=b"old")
         cluster.run("down")
         for name in SERVERS:
@@ -82,9 +84,11 @@ class OutageTest(ClusterTest):
             self.addCleanup(subprocess.run, ["umount", "--lazy", cluster.data(name)])
             eventually(cluster.data(name).is_mount)
         self.addCleanup(cluster.run, "down")
-        cluster.run("up")
+        # The output may share a volume with the input, and a running server may be making another copy.
         for file in cluster.root.glob("disk-*/volumes/[0-9a-f]*"):
-            os.setxattr(file, "user.bad", b"4096 4000000")
+            if (start := file.read_bytes().find(data[:64])) >= 0:
+                spoil(file, start)
+        cluster.run("up")
         script = "cat input > /dev/null; echo new > output"
         run = cluster.run("run", "--output", "output", "--", "sh", "-c", script, status=125)
         self.assertIn(b"its results may be wrong", run.stderr)
