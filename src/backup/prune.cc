@@ -105,7 +105,8 @@ Result<Pruned> prune(Loop& loop, const Path& folder, size_t keep,
   Pruned pruned{{names.begin(), names.end() - std::ssize(kept)}};
   if (!pruned.removed.empty()) WICK_TRY(confirm(pruned.removed));
   Pieces pieces(loop, vault, watcher);
-  WICK_TRY(pieces.load(Pieces::Reading::tables));
+  // One that is about to go may be the last whole one, and only the bytes can tell.
+  WICK_TRY(pieces.load(pruned.removed.empty() ? Pieces::Reading::tables : Pieces::Reading::everything));
   for (const std::string& name : kept) {
     const Result<Backup> backup = offloaded(loop, [&] { return vault.read_backup(name); });
     const Result<void> whole =
