@@ -25,7 +25,9 @@ std::unexpected<Error> changed_elsewhere() {
 
 // The version whose place in the history a save takes, or 0. Any other may be the last good `fsync`.
 uint64_t outgrown(const Writing& writing, uint64_t base) {
-  return writing.has_been_saved && writing.changes().only_grow() ? base : 0;
+  // A database's journal grows too, but each of its sizes belongs with one state of the other files.
+  const bool may_be_journal = writing.is_mappable && !writing.has_appender;
+  return writing.has_been_saved && !may_be_journal && writing.changes().only_grow() ? base : 0;
 }
 
 NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
