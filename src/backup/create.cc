@@ -46,6 +46,7 @@ Name name_from(const Item& item) {
     return name;
   }
   name.set_is_members_link(entry.is_show());
+  name.set_is_outdated(entry.outdated());
   name.set_modified(entry.modified());
   name.set_object(item.tie().object());
   name.set_generation(item.tie().generation());

@@ -5,8 +5,10 @@
 
 #include "backup/drafts.h"
 #include "client/files/content.h"
+#include "client/names/name_calls.h"
 #include "client/names/tree_progress.h"
 #include "platform/name_hash.h"
+#include "protocol/directory.wick.h"
 #include "protocol/space.wick.h"
 #include "wick/snapshots.h"
 
@@ -46,6 +48,17 @@ Result<void> set_limits(const Client& client, const Capability& directory, const
     change.set_admin_pass(client.login.admin_pass.value_or(Capability()).wire());
   WICK_TRY(
       proto::DirectorySpaceStub(client.session.kernel()).set_limits(directory, change, {client.deadline()}));
+  return {};
+}
+
+Result<void> mark_outdated(const Client& client, const Capability& directory, const std::string& name) {
+  proto::ChangeRequest request;
+  *request.mutable_origin() = name_calls::origin_of(client);
+  proto::NameEdit& edit = *request.add_edits();
+  edit.set_name(name);
+  edit.mutable_set_attributes();
+  edit.set_unfinished(true);
+  WICK_TRY(proto::DirectoryStub(client.session.kernel()).change(directory, request, {client.deadline()}));
   return {};
 }
 
@@ -385,6 +398,7 @@ Result<void> Planter::finish(const Bed& bed, Batch names) {
           XXH3_64bits_withSeed(identity.data(), sizeof identity, terms_.salt) % INT64_MAX + 1;
       WICK_TRY(inventory_.join_hard_links(bed.directory.object, name.name(), made->second.version, serial));
     }
+    if (name.is_outdated()) WICK_TRY(mark_outdated(client_, bed.directory, name.name()));
     return narrow(bed, name);
   }));
   return for_directories(names, [&](const Name& name) {

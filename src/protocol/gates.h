@@ -57,6 +57,8 @@ enum class Gate : ProtocolVersion {
   // Directory format 6: entries and history say whether each change was a move, an amendment or a log's
   // growth.
   kinds_of_change = 7,
+  // A cut shows a file that a task is moving onto an output under its old name.
+  moves_in_cuts = 7,
   // The name groups list all that they have, for backups.
   inventories = 7,
   // The revocation or destruction of a file, and the removal of a snapshot, carry their caller's fences.

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "client/names/change_feed.h"
-#include "directory/name_space.h"
+#include "directory/snapshot_testing.h"
 #include "platform/random.h"
 
 namespace wick::test {
@@ -245,6 +245,20 @@ TEST(Changes, AListingSaysWhenItsSpanReachesWhatHasExpired) {
     EXPECT_EQ(omissions(std::nullopt, {"saved /show/kept"}), 0);
   };
   with_names(body, {.settings = {.retention = 10s}});
+}
+
+TEST(Changes, HaveARemovalAfterItsFileIsForgotten) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability file = must(names.write({names.make("/shot"), {"frame"}}, "x")).capability;
+    ChangeFeed feed = feed_of(names, "/shot");
+    next_lines(names, feed);
+    must(names.unlink(names.at("/shot/frame")));
+    must(names.forget(names.at("/shot"), true));
+    ASSERT_TRUE(cluster.eventually([&] { return is_gone(names, file); }, kTimeToReclaim));
+    EXPECT_EQ(next_lines(names, feed), (Lines{"removed /shot/frame", "forgotten /shot/frame"}));
+    EXPECT_EQ(must(names.history(names.at("/shot/frame"), HistoryScope::all)).size(), 1);
+    EXPECT_CODE(names.restore(names.at("/shot/frame")), Code::not_found);
+  });
 }
 
 }  // namespace

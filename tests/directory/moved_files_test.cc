@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/names/fences.h"
-#include "directory/name_space.h"
+#include "directory/snapshot_testing.h"
 #include "protocol/retry.h"
 
 namespace wick::test {
@@ -91,6 +91,36 @@ TEST(MovedFiles, OneWhoseNameIsTakenInAnotherGroupDoesNotHoldUpTheFence) {
     EXPECT_TRUE(
         raise_fences(job.session, cluster.keys().server_pass(), {&next, 1}, cluster.loop().now() + 30s));
     EXPECT_EQ(must(names.read({remade, {"file"}})), "newer");
+  });
+}
+
+TEST(MovedFiles, ASnapshotHasOneAtItsOldNameUntilItHasANewOne) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    Snapshots snapshots(names.client());
+    const Capability shot = names.make("/shot");
+    for (const char* name : {"a", "b", "stays"}) must(names.write({shot, {name}}, name));
+    const Picture whole = must(picture_of(names, "/shot"));
+    Client job = cluster.client();
+    job.login.fence = Fence{.processor = 9, .slot = 0, .epoch = 1};
+    std::vector<MoveId> moves;
+    for (const char* name : {"a", "b"}) {
+      const MoveId& move = moves.emplace_back(group_holding(shot), moves.size() + 1);
+      const NameChange removal{name, Removal::not_directory, {.renamed = true, .way_back = WayBack{move.id}}};
+      must(Names(job).change(shot, {&removal, 1}));
+      must(snapshots.create({shot}, name));
+    }
+    must(snapshots.create({shot}, "again"));
+    EXPECT_EQ(names.names_in({shot}), std::vector<std::string>{"stays"});
+    must(NameSpace(job).write({shot, {"output"}}, "result", {.settles = moves}));
+    must(snapshots.create({shot}, "done"));
+    must(names.forget({shot}, true));
+    must(snapshots.remove({shot}, "b"));
+    cluster.loop().sleep_for(kTimeToReclaim);
+    for (const char* name : {"a", "again"})
+      EXPECT_EQ(must(picture_of(names, fmt::format("/shot/.snapshots/{}", name))), whole) << name;
+    EXPECT_THAT(names.names_in(names.at("/shot/.snapshots/done")), testing::ElementsAre("output", "stays"));
+    must(snapshots.roll_back({shot}, "again"));
+    EXPECT_EQ(must(picture_of(names, "/shot")), whole);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "client/names/trees.h"
 #include "directory/name_space.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/directory/keys.h"
@@ -94,6 +95,34 @@ TEST(OldCommands, OnlyFormat5RecordsEventsAndEnds) {
                 ElementsAre("moved event later", "removed entry later", "replaced entry later",
                             "replaced event later"));
   });
+}
+
+TEST(OldCommands, TheirHistoryIsTrustedOnlyForTheRetentionThatTheyHad) {
+  const auto body = [](SimCluster& cluster, NameSpace& names) {
+    const int64_t too_early = cluster.loop().wall_time();
+    cluster.loop().sleep_for(3min);
+    const int64_t recent = cluster.loop().wall_time();
+    change_in_format(cluster, cluster.login().root, 5);
+    const auto restore = [&](int64_t time) {
+      return trees::restore_at(names.client(), names.at("/"), time, {.is_dry_run = true});
+    };
+    const auto restart_all = [&] {
+      for (const std::string& name : cluster.names(Role::server)) {
+        cluster.config(name).settings.retention = 24h;
+        cluster.restart(name);
+        cluster.wait_until_serving();
+      }
+    };
+    restart_all();
+    EXPECT_CODE(restore(too_early), Code::unavailable);
+    must(names.symlink(names.at("/later"), "text"));
+    restart_all();
+    EXPECT_CODE(restore(too_early), Code::unavailable);
+    cluster.loop().sleep_for(3min);
+    const auto outcome = restore(recent);
+    EXPECT_TRUE(outcome || outcome.error().code != Code::unavailable);
+  };
+  with_names(body, {.settings = {.retention = 2min}});
 }
 
 }  // namespace

@@ -343,5 +343,41 @@ TEST(RemakingCases, ASealOfAChangingTreeHasOneInstantAndLeavesNoSnapshot) {
   });
 }
 
+TEST(RemakingCases, ARollbackEmptiesAFolderThatHasSnapshotsAndSucceeds) {
+  with_names([](SimCluster&, NameSpace& names) {
+    Snapshots snapshots(names.client());
+    const Target show{names.make("/show")};
+    must(names.write({names.make("/show/remade"), {"f"}}, "old"));
+    must(names.write(show.child("file"), "old"));
+    must(snapshots.create(show, "good"));
+    Picture expected = must(picture_of(names, "/show"));
+    for (const char* name : {"remade", "file"}) must(names.remove_tree(show.child(name)));
+    std::vector<Target> folders;
+    for (const char* path : {"/show/remade", "/show/file/inner", "/show/new"}) {
+      must(names.write(folders.emplace_back(names.make(path)).child("g"), "new"));
+      must(snapshots.create(folders.back(), "own"));
+    }
+    const Picture spoiled = must(picture_of(names, "/show"));
+
+    std::vector<std::string> said;
+    const RolledBack done =
+        must(snapshots.roll_back(show, "good", [&](std::string_view line) { said.emplace_back(line); }));
+    EXPECT_THAT(said,
+                testing::AllOf(testing::SizeIs(3), testing::Each(testing::EndsWith("it has snapshots"))));
+    using testing::StartsWith;
+    const std::vector<std::string> left = names.names_in(show);
+    ASSERT_THAT(left, testing::ElementsAre("file", StartsWith("file.snapshots-"), "new", "remade",
+                                           StartsWith("remade.snapshots-")));
+    for (const std::string& name : {left[1], left[1] + "/inner", left[2], left[4]})
+      expected["/" + name] = "755 /";
+    EXPECT_EQ(must(picture_of(names, "/show")), expected);
+    for (const Target& folder : folders)
+      EXPECT_EQ(must(names.read(folder.child(".snapshots").child("own").child("g"))), "new");
+    EXPECT_EQ(must(snapshots.roll_back(show, "good")).names, 0);
+    must(snapshots.roll_back(show, done.undo));
+    EXPECT_EQ(must(picture_of(names, "/show")), spoiled);
+  });
+}
+
 }  // namespace
 }  // namespace wick::test

@@ -1,5 +1,6 @@
 // What a schedule keeps, and what the limits on snapshots may not stop.
 #include "directory/snapshot_testing.h"
+#include "directory/users.h"
 #include "protocol/snapshot_limits.h"
 
 namespace wick::test {
@@ -83,6 +84,38 @@ TEST(Schedules, AndRollbacksGoOnAtTheLimits) {
     must(names.unlink(show.child("f")));
     must(snapshots.roll_back(show, "good"));
     EXPECT_EQ(must(names.read(show.child("f"))), "good");
+  });
+}
+
+TEST(Schedules, AndRollbacksGoOnBehindAFolderNamedSnapshots) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    Snapshots snapshots(names.client());
+    const Target show{names.make("/show")};
+    must(snapshots.create(show, "empty"));
+    must(snapshots.schedule(show, SnapshotSchedule{1min, 20}));
+    names.make("/show/.snapshots");
+    EXPECT_TRUE(cluster.eventually([&] { return snapshots_of(names, show).size() > 3; }, 4min));
+    must(snapshots.roll_back(show, "empty"));
+    EXPECT_TRUE(names.names_in(show).empty());
+  });
+}
+
+TEST(Schedules, EndWithTheirUsersAccount) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    User ann(cluster, "ann");
+    const Target shot{ann.names.make("/shot")};
+    must(Snapshots(ann.client).schedule(shot, SnapshotSchedule{1min, 20}));
+    const Target left = names.at("/users/ann/shot");
+    ASSERT_TRUE(cluster.eventually([&] { return !snapshots_of(names, left).empty(); }));
+    must(must(Admin::of(cluster.client())).remove_account("ann"));
+    cluster.loop().sleep_for(5s);
+    const auto before = snapshots_of(names, left);
+    cluster.loop().sleep_for(3min);
+    EXPECT_EQ(snapshots_of(names, left), before);
+    Snapshots snapshots(names.client());
+    EXPECT_FALSE(must(snapshots.list(left)).schedule);
+    must(snapshots.schedule(left, SnapshotSchedule{1min, 20}));
+    EXPECT_TRUE(cluster.eventually([&] { return snapshots_of(names, left) != before; }));
   });
 }
 

@@ -119,3 +119,17 @@ class Changes(ClusterTest):
                 command.kill()
         self.assertEqual([(each.action, each.path.removeprefix(self.top))
                           for _, each in zip(range(8), following)], [("made", "/ready"), *expected])
+
+    def test_since_fails_if_a_removed_folders_changes_have_expired(self):
+        scratch = f"{self.top}/scratch"
+        self.cluster.run("mkdir", "-p", scratch)
+        self.cluster.run("put", "-", f"{scratch}/cache", input=b"x")
+        self.cluster.run("retention", scratch, "2s")
+        self.cluster.run("rm", "-r", scratch)
+
+        def list_changes():
+            return self.cluster.run("changes", self.top, "--since", "1h", status=None)
+
+        eventually(lambda: b"cache" not in list_changes().stdout)
+        self.assertEqual(list_changes().returncode, 1)
+        eventually(lambda: b"has expired" in list_changes().stderr)

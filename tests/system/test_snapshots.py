@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import signal
+import sqlite3
 import subprocess
 import time
 
@@ -132,13 +133,20 @@ class Snapshots(MountTest):
         self.cluster.run("rm", "-r", f"{self.name}/v1")
         self.cluster.run("cat", f"{self.name}/.snapshots/monday/asset/frames/1")
 
-    @known_bug("a snapshot has neither name of a file that a running task has moved onto its output")
     def test_it_has_a_file_that_a_task_is_moving(self):
         job = self.w.submit(["sh", "-c", "mv scene final; sleep 600"], cwd=self.name, outputs=["final"])
         self.addCleanup(job.kill)
         eventually(lambda: not (self.b / "scene").exists())
         self.w.create_snapshot(self.name, "monday")
-        self.assertTrue({"scene", "final"} & set(os.listdir(self.b / ".snapshots/monday")))
+        self.assertEqual(sorted(os.listdir(self.b / ".snapshots/monday")), ["latest", "scene", "shot"])
+
+    @known_bug("a snapshot shows a file that a task is moving only if its old name is free")
+    def test_it_has_a_file_that_a_task_is_moving_though_its_name_is_in_use_again(self):
+        script = "mv scene final; echo new > scene; sleep 600"
+        self.addCleanup(self.w.submit(["sh", "-c", script], cwd=self.name, outputs=["final"]).kill)
+        eventually(lambda: self.cluster.run("cat", f"{self.name}/scene", status=None).stdout == b"new\n")
+        self.w.create_snapshot(self.name, "monday")
+        self.assertIn("old\n", shell("cat .snapshots/monday/[fs][ic]*; echo end", cwd=self.b))
 
     @known_bug("a snapshot knows who removed a link only if that was the link's first change")
     def test_a_link_that_the_founder_has_removed_stays_away_though_it_was_renamed(self):
@@ -221,6 +229,16 @@ class Snapshots(MountTest):
         said = self.cluster.run("restore", "-r", "--at", f"@{then}", self.name, status=1).stderr
         self.assertIn(b"log that has grown", said)
         self.assertEqual((self.b / "log").read_text(), "line\n" * 3)
+
+    def test_a_database_goes_back_with_its_growing_journal(self):
+        with contextlib.closing(sqlite3.connect(self.a / "assets.db", isolation_level=None)) as database:
+            database.executescript("pragma journal_mode = wal; create table t(x); insert into t values (1)")
+            then = time.time()
+            for _ in range(3):
+                database.execute("insert into t values (2)")
+        self.cluster.run("restore", "-r", "--at", f"@{then}", self.name)
+        with contextlib.closing(sqlite3.connect(self.b / "assets.db")) as database:
+            self.assertEqual(database.execute("select x from t").fetchall(), [(1,)])
 
     def removed_from_show(self, show):
         """Gives a folder that was reserved, below one that has been removed, and an artist's login."""

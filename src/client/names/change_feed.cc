@@ -119,6 +119,7 @@ void ChangeFeed::note_home(uint64_t parent, const ChangesPage::Home& home) {
   home.has_ended() ? static_cast<void>(directory.homes.erase(place))
                    : static_cast<void>(directory.homes.insert(place));
   if (directory.homes.empty()) left_.insert(object);
+  directory.is_restorable = home.has_ended() && capability.has_value();
   if (home.has_ended() && !is_new) {
     if (directory.homes.empty() || directory.place != place) return;
   } else if (capability && (is_new || directory.capability != *capability)) {
@@ -276,8 +277,13 @@ Result<std::vector<Change>> ChangeFeed::next(const Client& client) {
   }
   for (const auto& [object, error] : std::exchange(failed_, {})) {
     Directory& directory = directories_.at(object);
-    if (!directory.homes.empty() && !std::exchange(directory.has_failed, true))
-      omissions.push_back(fmt::format("{} is left out: {}", path_of(object), error.message));
+    // A shorter retention of its own has taken its changes away with it.
+    const bool has_expired = start_ && directory.is_restorable && error.code == Code::not_found;
+    if ((has_expired || !directory.homes.empty()) && !std::exchange(directory.has_failed, true)) {
+      omissions.push_back(
+          fmt::format("{} is left out: {}", path_of(object),
+                      has_expired ? "it has been removed, and its history has expired" : error.message));
+    }
   }
   std::vector<Change> changes = take_found();
   if (changes.empty() && at_path && at_path->capability.object != top_)

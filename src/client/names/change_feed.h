@@ -54,6 +54,7 @@ class ChangeFeed {
     std::set<uint64_t> below = {};
     uint64_t read_through = 0;
     bool has_failed = false;
+    bool is_restorable = false;  // Its parent says that it was removed, and has not been forgotten.
   };
 
   struct Group {

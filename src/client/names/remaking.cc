@@ -14,6 +14,7 @@
 #include "client/names/name_calls.h"
 #include "client/names/removed_seals.h"
 #include "client/names/scaffold.h"
+#include "client/names/shelves.h"
 #include "client/names/snapshot_calls.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
@@ -85,6 +86,31 @@ bool stands_in_for(const Entry& present, const Entry& past) {
 }
 
 std::string aside_name(uint64_t directory) { return fmt::format(".wick-aside-{:x}", directory); }
+
+// For an emptied directory that has had to give its name up, and cannot be removed.
+std::string name_for_snapshots(std::string_view former, uint64_t directory) {
+  const std::string suffix = fmt::format(".snapshots-{:x}{:x}", group_of(directory), sequence_of(directory));
+  return std::string(former.size() + suffix.size() <= kMaxNameSize ? former : "folder") + suffix;
+}
+
+// Whether it has only directories, and each of the innermost has snapshots.
+Result<bool> has_only_snapshots(const Client& client, const Entry& top) {
+  for (std::vector<Entry> next{top}; !next.empty();) {
+    const Entry directory = std::move(next.back());
+    next.pop_back();
+    if (!is_own_tree(directory)) return false;
+    const size_t waiting = next.size();
+    for (std::string after;; after = next.back().name) {
+      const Result<std::vector<Entry>> page = Names(client).list_page(directory.capability, after);
+      if (!page && !spoils_one_name(page.error())) return fail(page.error());
+      if (!page || !std::ranges::all_of(*page, is_own_tree)) return false;
+      if (page->empty()) break;
+      next.insert(next.end(), page->begin(), page->end());
+    }
+    if (next.size() == waiting && !WICK_TRY(open_shelf(client, directory.capability))) return false;
+  }
+  return true;
+}
 
 class Remaker {
  public:
@@ -271,8 +297,10 @@ class Remaker {
       }
     }
     // It may yet be wanted elsewhere, or hold what is. Otherwise it goes when its parent is filled.
-    if (occupant != nullptr && occupant != home)
+    if (occupant != nullptr && occupant != home) {
+      names_before_[identity_of(occupant->entry)] = folder.past.name;
       WICK_TRY(move(*occupant, parent, aside_name(identity_of(occupant->entry))));
+    }
     if (home == nullptr) return {};
     if (home != occupant) {
       goes_ahead("restore", folder.path);
@@ -365,7 +393,7 @@ class Remaker {
     }
     if (!options_.is_dry_run) {
       if (name.present && name.present->home) {
-        WICK_TRY(remove_tree(name.target()));
+        WICK_TRY(remove_tree(*name.folder, *name.present, true));
         name.present.reset();
         ++changed_;
       }
@@ -406,10 +434,14 @@ class Remaker {
       // A dry run has not moved it.
       const auto home = entry.home ? homes_.find(identity_of(entry)) : homes_.end();
       if ((home != homes_.end() && home->second.is_used) ||
-          withheld_.contains({entry.serial, entry.capability.object}) || !goes_ahead("remove", path))
+          withheld_.contains({entry.serial, entry.capability.object}))
         continue;
-      if (entry.home) WICK_TRY(progress_.pass_over(path, remove_tree({*folder.live, {name}})));
-      if (!entry.home) changes.push_back({name, Removal::any});
+      if (WICK_TRY(has_only_snapshots(client_, entry))) {
+        WICK_TRY(progress_.pass_over(path, leave_for_snapshots(folder, entry, false)));
+      } else if (goes_ahead("remove", path)) {
+        if (entry.home) WICK_TRY(progress_.pass_over(path, remove_tree(folder, entry, false)));
+        if (!entry.home) changes.push_back({name, Removal::any});
+      }
     }
     for (size_t first = 0; first < changes.size(); first += kChangesInABatch)
       WICK_TRY(commit(folder,
@@ -418,10 +450,29 @@ class Remaker {
   }
 
   // Its error is about this name alone, unless it is an outage.
-  Result<void> remove_tree(const Target& tree) {
-    Result<void> removed = progress_.note(names_.remove_tree(tree));
+  Result<void> remove_tree(const Folder& folder, const Entry& tree, bool is_in_the_way) {
+    Result<void> removed = progress_.note(names_.remove_tree({*folder.live, {tree.name}}));
     if (!removed && removed.error().code == Code::incomplete) removed.error().code = Code::not_empty;
+    if (!removed && spoils_one_name(removed.error()) && WICK_TRY(has_only_snapshots(client_, tree)))
+      return leave_for_snapshots(folder, tree, is_in_the_way);
     return removed;
+  }
+
+  // The snapshot that undoes this run would not bring another directory's snapshots back.
+  Result<void> leave_for_snapshots(const Folder& folder, const Entry& tree, bool is_in_the_way) {
+    const uint64_t identity = identity_of(tree);
+    std::string name = tree.name;
+    if ((is_in_the_way || name == aside_name(identity)) && !options_.is_dry_run) {
+      const auto before = names_before_.find(identity);
+      name = name_for_snapshots(is_in_the_way                   ? name
+                                : before != names_before_.end() ? before->second
+                                                                : "folder",
+                                identity);
+      WICK_TRY(progress_.note(
+          names_.rename({*folder.live, {tree.name}}, {*folder.live, {name}}, {.if_version = 0})));
+    }
+    progress_.remark(fmt::format("{}/{} stays, with no files, since it has snapshots", folder.path, name));
+    return {};
   }
 
   // A file that has been revoked and then renamed has its working capability at the new name.
@@ -461,7 +512,7 @@ class Remaker {
     if (options_.is_dry_run) return {};
     // One link takes another's place in a single change, so the present one stays if that is refused.
     if (!is_in_place && present && present->kind == EntryKind::directory && (present->home || !is_link(past)))
-      WICK_TRY(remove_tree(name.target()));
+      WICK_TRY(remove_tree(*name.folder, *present, true));
     if (!is_in_place) WICK_TRY(follow_revocation(name.past));
     if (past.links >= kSeveralNames) {
       if (!is_in_place) present.reset();
@@ -573,6 +624,7 @@ class Remaker {
   std::unordered_map<uint64_t, const Folder*> wanted_;
   std::map<uint64_t, Home> homes_;
   std::map<PlaceOfName, uint64_t> at_name_;
+  std::map<uint64_t, std::string> names_before_;  // Of the directories that have been moved aside.
   std::map<std::pair<uint64_t, uint64_t>, Capability> files_;  // Of the present, by serial and object.
   RemovedHomes removed_{client_};
   std::set<PlaceOfName> spared_;

@@ -37,6 +37,11 @@ class TreeProgress {
     return result ? result : pass_over(path, result.error());
   }
 
+  // For what the caller should know, though it is no fault.
+  void remark(std::string_view line) const {
+    if (report_) report_(line);
+  }
+
   // Passes on the result of the operation. `state` says what a stop partway leaves behind.
   template <typename T>
   Result<T> conclude(Result<T> result, std::string_view state) const {

@@ -22,6 +22,8 @@ struct ServerContext {
   Replicas& replicas;
   ServerSettings settings;  // This server's own. See shared_settings.h.
   std::string machine;      // As in `ServerRecord`.
+  // The shortest retention that it has seen any server have since it started, as in the roster on its disk.
+  std::shared_ptr<Duration> least_retention = std::make_shared<Duration>(settings.retention);
 
   Loop& loop() const { return session.loop(); }
   Kernel& kernel() const { return session.kernel(); }

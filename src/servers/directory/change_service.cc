@@ -113,8 +113,10 @@ class PageReader {
     if (never_stood || past.unfinished()) return;
     if (entry.version() != 0 && (!past.forgotten() || past.outgrown())) add_beginning(name, entry);
     if (ending) {
-      if (Change* change = add(*ending, name, entry, past.ended_at(), past.wall_time(), past.ended_by()))
+      if (Change* change = add(*ending, name, entry, past.ended_at(), past.wall_time(), past.ended_by())) {
         change->set_entry_version(version);
+        if (past.has_removed_kind()) change->set_kind(past.removed_kind());
+      }
     }
     if (entry.home() && is_wanted(past.ended_at()) && past.wall_time() >= request_.since())
       add_home(name, entry, past.has_entry() && !past.narrowed() && !past.forgotten()).set_has_ended(true);

@@ -62,7 +62,7 @@ class HistoryReader {
     std::vector<std::pair<std::string, PastEntry>> page;
     const auto add = [&](std::string_view key, std::string_view value) {
       auto past = parse_record<PastEntry>(value);
-      if (!past.forgotten() && !key::name_in_history(key).empty() &&
+      if (!past.forgotten() && !past.has_removed_kind() && !key::name_in_history(key).empty() &&
           (past.has_entry() || request_.with_events()))
         page.emplace_back(key, std::move(past));
       return page.size() < kPageEntries;

@@ -7,6 +7,7 @@
 #include "servers/common/pass_check.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/snapshots/as_of.h"
+#include "servers/directory/snapshots/cut_commands.h"
 
 namespace wick::directory {
 namespace {
@@ -36,6 +37,7 @@ void describe(std::string_view name, const stored::Entry& entry, Item& item) {
   shown.set_links(entry.links());
   shown.set_link_set(entry.link().set());
   shown.set_is_show(entry.is_show());
+  shown.set_outdated(entry.outdated());
   item.set_guard(entry.guard());
   if (entry.has_by()) *item.mutable_by() = entry.by();
   item.set_rights(rights_of(entry));
@@ -153,8 +155,7 @@ Result<proto::InventoryPage> InventoryService::list(Call& /*call*/, const proto:
     cut = directory.as_of().id();
     read.set_cut(directory.as_of().salt());
     if (const auto live = find_directory(view, live_number(object))) read.set_show(live->show());
-    if (const auto schedule =
-            get_record<stored::SnapshotSchedule>(view, key::schedule(live_number(object)))) {
+    if (const auto schedule = schedule_of(view, names_, live_number(object))) {
       read.set_snapshot_every(schedule->every());
       read.set_snapshot_keep(schedule->keep());
     }

@@ -82,6 +82,7 @@ Result<std::string> Machine::execute(Transaction& transaction, Counter& counter,
   WICK_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   require_known_format(command.format());
   if (command.is_after_recovery()) skip_lost_versions(transaction);
+  if (command.least_retention() != 0) note_unnoted_sweeps(transaction, Duration(command.least_retention()));
   if (command.has_totals()) return apply_totals_command(names_, counter, command.totals());
   if (command.has_relinking()) WICK_TRY(decide(transaction, command.relinking().decides()));
   std::string reply = WICK_TRY(dispatch(transaction, command));

@@ -50,7 +50,9 @@ Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const Co
   if (!command.has_cut() && !command.has_totals() && !command.has_finish() && !command.has_forget())
     cuts_.pause.wait();
   command.set_format(kFormat);
-  if (!is_open(Gate::kinds_of_change, group_.version())) fit_to_format_5(command);
+  const bool is_upgraded = is_open(Gate::kinds_of_change, group_.version());
+  if (!is_upgraded) fit_to_format_5(command);
+  if (is_upgraded && !has_told_retention_) command.set_least_retention(context_.least_retention->count());
   command.set_is_after_recovery(context_.replicas.era() != 0);
   // The command is freed before the wait, while its memory is still in the CPU's cache.
   const std::string bytes = std::exchange(command, {}).SerializeAsString();
@@ -58,6 +60,7 @@ Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const Co
   const auto needed = [&] { return reply ? std::nullopt : link_changes_needed(reply.error()); };
   if (const auto changes = needed()) reply = commit_relinking(bytes, options, *changes);
   if (needed()) return held_up();
+  has_told_retention_ |= is_upgraded && reply.has_value();
   return reply;
 }
 

@@ -192,6 +192,7 @@ class NameGroup {
   TotalsMemory totals_{loop()};
   Limits limits_{*this, loop()};
   std::array<Instant, kMostGroups> silent_until_{};
+  bool has_told_retention_ = false;
   Recalls recalls_{*this};
 };
 

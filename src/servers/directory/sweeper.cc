@@ -103,6 +103,13 @@ void note_expiry(Transaction& transaction, uint64_t object, const stored::PastEn
   transaction.put(key::directory(object), directory->SerializeAsString());
 }
 
+// Whoever follows the changes must still hear that the name has gone.
+void keep_only_removal(Transaction& transaction, std::string_view key, stored::PastEntry past) {
+  past.clear_entry();
+  past.clear_forgotten();
+  transaction.put(key, past.SerializeAsString());
+}
+
 // The record, if it is to be acted on at this log time.
 using Chooser = std::function<std::optional<stored::PastEntry>(std::string_view value, Duration time)>;
 
@@ -306,6 +313,7 @@ void expire(NameGroup& names, Transaction& transaction, std::string_view key, ui
   if (kind_of(entry) == EntryKind::file && !has_remote_file(names, entry)) {
     names.catalogue().drop_reference(transaction, entry.object(), reference_of(entry));
   }
+  if (past->has_removed_kind() && past->has_entry()) return keep_only_removal(transaction, key, *past);
   if (key.starts_with(key::kHistory)) note_expiry(transaction, object, *past);
   transaction.erase(key);
 }
@@ -317,11 +325,14 @@ void forget_versions(NameGroup& names, Transaction& transaction,
   for (const std::string& key : command.keys()) {
     auto past = get_record<stored::PastEntry>(transaction, key);
     if (!past) continue;
+    const std::string_view name = key::name_in_history(key);
+    const bool is_removal = past->has_entry() && past->removed() && !past->narrowed() && !past->renamed();
+    if (has_kinds_of_change(format) && is_removal && !name.empty())
+      past->set_removed_kind(past->entry().kind());
     past->set_forgotten(past->has_entry());
     past->clear_former();
     transaction.put(key, past->SerializeAsString());
     names.want_sweep(key);
-    const std::string_view name = key::name_in_history(key);
     if (command.has_by() && std::exchange(last_name, name) != name) {
       names.recent_changes().note(transaction.index(), key::directory_in(key, names.id()));
       Entries(transaction, format)

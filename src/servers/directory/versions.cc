@@ -54,6 +54,15 @@ stored::DirectoryCounters counters_as_of(View& view, int64_t now) {
   return counters;
 }
 
+void note_unnoted_sweeps(Transaction& transaction, Duration retention) {
+  auto counters = get_record<stored::DirectoryCounters>(transaction, key::kCounters);
+  const int64_t now = transaction.wall_time();
+  if (!counters || counters->swept_unnoted() != 0 || counters_as_of(transaction, now).kinds_since() == 0)
+    return;
+  counters->set_swept_unnoted(std::max<int64_t>(now - retention.count(), 1));
+  transaction.put(key::kCounters, counters->SerializeAsString());
+}
+
 uint64_t Versions::after(uint64_t floor) {
   if (format_ < kFirstFormatWithTicks) return floor + 1;
   // The names of a batch share a version, or large batches would run ahead of the clock.

@@ -24,6 +24,8 @@ void note_format(stored::DirectoryCounters& counters, uint32_t format, int64_t n
 // They say since when the group's history has had what each format brought. That is about now, for a format
 // that it has not written yet.
 stored::DirectoryCounters counters_as_of(View& view, int64_t now);
+// Only the first call after an upgrade counts, since the retention may be raised later.
+void note_unnoted_sweeps(Transaction& transaction, Duration retention);
 
 // Gives out the versions of one command.
 class Versions {

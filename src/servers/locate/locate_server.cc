@@ -54,7 +54,16 @@ class LocateServer final : public Hosted {
   ~LocateServer() override { locator_.on_change(nullptr); }
 
  private:
+  void note_retentions(const proto::ClusterMap& map) const {
+    for (const proto::ServerRecord& server : map.servers()) {
+      const bool is_known = server.has_settings() || server.address_version() != 0;
+      if (is_known && server.state() != proto::ServerRecord::GONE)
+        *context_.least_retention = std::min(*context_.least_retention, ServerSettings::of(server).retention);
+    }
+  }
+
   void learn_stored(proto::ClusterMap roster) {
+    note_retentions(roster);
     if (roster.version() > 0) {
       roster.set_era(context_.replicas.era());
       context_.replicas.complete(roster);
@@ -118,6 +127,7 @@ class LocateServer final : public Hosted {
   }
 
   void on_change(const proto::ClusterMap& map) {
+    note_retentions(map);
     const proto::ServerRecord* self = find_server(map, context_.self);
     if (self != nullptr && !is_true(*self)) return announce_self();
     warn_of_other_settings(map);

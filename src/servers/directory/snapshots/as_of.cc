@@ -37,11 +37,15 @@ std::optional<stored::Entry> freeze(std::optional<stored::Entry> entry, const st
   return entry;
 }
 
+std::optional<stored::Entry> freeze_copy(const stored::PastEntry& copy, const stored::CutPoint& cut) {
+  return cut.id() >= copy.first_cut() ? freeze(copy.entry(), cut) : std::nullopt;
+}
+
 std::optional<stored::Entry> kept_entry(View& view, uint64_t live, std::string_view name,
                                         const stored::CutPoint& cut) {
   const auto kept = first_record<stored::PastEntry>(view, key::kept_entry(live, name, cut.id()),
                                                     key::within(key::kKeptEntries, live, name) + '\0');
-  return kept ? freeze(kept->entry(), cut) : std::nullopt;
+  return kept ? freeze_copy(*kept, cut) : std::nullopt;
 }
 
 // The names after `after`, as far as a few keys of each table go. `through` is left empty at the end.
@@ -63,7 +67,7 @@ Stretch read_stretch(View& view, uint64_t live, const stored::CutPoint& cut, con
   view.scan(past(after), end, [&](std::string_view key, std::string_view value) {
     const std::string name(key::name_in_history(key));
     if (key::version_in_history(key) >= cut.id() && !kept.contains(name))
-      kept.emplace(name, freeze(parse_record<stored::PastEntry>(value).entry(), cut));
+      kept.emplace(name, freeze_copy(parse_record<stored::PastEntry>(value), cut));
     if (++seen == kKeysInAStretch) through = name;
     return seen < kKeysInAStretch;
   });

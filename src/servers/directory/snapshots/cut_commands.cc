@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "protocol/frozen.h"
+#include "protocol/gates.h"
 #include "protocol/snapshot_limits.h"
+#include "servers/common/callers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/snapshots/as_of.h"
@@ -43,10 +45,14 @@ class CutMachine {
       *state.mutable_newest() = cut.point();
     }
     state.set_last_id(state.newest().id());
-    state.set_is_still(true);
+    state.set_is_still(false);
     transaction_.put(key::kCutState, state.SerializeAsString());
     transaction_.put(key::kCutIds, ids.SerializeAsString());
     keep_moving_entries();
+    if (is_open(Gate::moves_in_cuts, transaction_.version())) keep_moved_files(round.cuts(0).point().id());
+    // This comes last, since the keeper takes any write of a directory for a change.
+    state.set_is_still(true);
+    transaction_.put(key::kCutState, state.SerializeAsString());
     names_.cuts().begun.raise();
     return {};
   }
@@ -181,6 +187,19 @@ class CutMachine {
     for (const stored::Step& step : held) keeper.keep_if_moving(step);
   }
 
+  void keep_moved_files(uint64_t first_cut) {
+    std::vector<stored::MovedFile> all;
+    transaction_.scan(key::kMovedFiles, prefix_end(key::kMovedFiles),
+                      [&](std::string_view, std::string_view value) {
+                        all.push_back(parse_record<stored::MovedFile>(value));
+                        return true;
+                      });
+    // Of several from one name, the first is the one that the task had not made.
+    std::ranges::stable_sort(all, {}, &stored::MovedFile::version);
+    Keeper keeper(names_, transaction_);
+    for (const stored::MovedFile& moved : all) keeper.keep_moved_file(moved, first_cut);
+  }
+
   // With no entry, it takes the name off the shelf.
   void shelve(uint64_t root, const std::string& name, const stored::Entry* entry) {
     auto shelf =
@@ -273,7 +292,8 @@ Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_vie
                                  Cut::Precedence precedence) {
   if (WICK_TRY(load_directory(view, directory)).sealed())
     return fail(Code::invalid, "the directory is sealed, so it needs no snapshot");
-  if (view.get(key::entry(directory, kShelfName)))
+  // Nobody would hear a schedule's refusal, and a rollback needs its way back. Theirs are only hidden.
+  if (precedence == Cut::PLAIN && view.get(key::entry(directory, kShelfName)))
     return fail(Code::exists,
                 fmt::format("its own {} would hide the snapshot: rename that", quoted_name(kShelfName)));
   if (view.get(key::shelved(directory, name)))
@@ -283,6 +303,15 @@ Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_vie
     return fail(Code::too_large,
                 fmt::format("a directory can have at most {} snapshots", kMostSnapshotsOfATree));
   return {};
+}
+
+bool is_in_force(const NameGroup& names, const stored::SnapshotSchedule& schedule) {
+  return require_not_removed(names.context(), schedule.by().account()).has_value();
+}
+
+std::optional<stored::SnapshotSchedule> schedule_of(View& view, const NameGroup& names, uint64_t directory) {
+  auto schedule = get_record<stored::SnapshotSchedule>(view, key::schedule(directory));
+  return schedule && is_in_force(names, *schedule) ? schedule : std::nullopt;
 }
 
 proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,

@@ -22,6 +22,9 @@ Result<stored::Entry> find_snapshot(View& view, uint64_t directory, std::string_
 // Whether the directory can get a snapshot of this name.
 Result<void> check_room_on_shelf(View& view, uint64_t directory, std::string_view name,
                                  stored::Cut::Precedence precedence);
+// A schedule ends with the account that set it. These two are not for the machine, which cannot know that.
+bool is_in_force(const NameGroup& names, const stored::SnapshotSchedule& schedule);
+std::optional<stored::SnapshotSchedule> schedule_of(View& view, const NameGroup& names, uint64_t directory);
 proto::SnapshotInfo describe_snapshot(View& view, const ClusterKeys& keys, std::string_view name,
                                       const stored::Entry& entry, GrantId grant);
 

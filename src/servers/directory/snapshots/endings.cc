@@ -72,8 +72,11 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
     view.observe({capability.object});
     proto::Endings page;
     const stored::DirectoryCounters counters = counters_as_of(view, now);
-    // 0.5.0 did not note how far it had swept, so no tree's own retention counts for its changes.
-    const int64_t swept_before_upgrade = std::min(counters.kinds_since(), now - of_cluster.count());
+    // 0.5.0 did not note how far it had swept, so only the retention that it had counts for its changes.
+    const int64_t swept_unnoted = counters.swept_unnoted() != 0
+                                      ? counters.swept_unnoted()
+                                      : now - names.context().least_retention->count();
+    const int64_t swept_before_upgrade = std::min(counters.kinds_since(), swept_unnoted);
     page.set_whole_since(std::max(
         {now - retention.count(), counters.events_since(), directory.swept_through(), swept_before_upgrade}));
     page.set_kinds_since(counters.kinds_since());
@@ -86,7 +89,8 @@ Result<proto::Endings> list_endings(NameGroup& names, const Call& call,
       const std::string_view name = key::name_in_history(key);
       const bool never_stood = past.has_entry() && past.ended_at() == past.entry().version();
       // `forget` leaves an event of its own.
-      if (past.wall_time() > request.since() && !name.empty() && !never_stood && !past.forgotten()) {
+      if (past.wall_time() > request.since() && !name.empty() && !never_stood && !past.forgotten() &&
+          !past.has_removed_kind()) {
         proto::Endings::Ending& ending = *page.add_endings();
         ending.set_ended(past.wall_time());
         ending.mutable_entry()->set_name(std::string(name));

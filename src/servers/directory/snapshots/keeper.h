@@ -22,6 +22,8 @@ class Keeper final : public Transaction {
   // For an entry that another group may be given before it leaves here. That group could drop the file's last
   // reference meanwhile, so the copy cannot wait.
   void keep_if_moving(const stored::Step& held);
+  // For a round of cuts that has just begun. The file has no new name yet, so they show it at its old one.
+  void keep_moved_file(const stored::MovedFile& moved, uint64_t first_cut);
 
   std::optional<std::string> get(std::string_view key) override { return inner_.get(key); }
   void scan(std::string_view begin, std::string_view end, const StoreReader::Visitor& visit) override {
@@ -40,6 +42,8 @@ class Keeper final : public Transaction {
   void before_write(std::string_view key, std::string* value);
   const stored::CutPoint& newest();
   void keep_entry(std::string_view key);
+  // False if the newest cut has a copy for that name already.
+  bool file_copy(uint64_t directory, std::string_view name, stored::Entry entry, uint64_t first_cut = 0);
   void keep_directory(std::string_view key, std::string* value);
 
   NameGroup& names_;

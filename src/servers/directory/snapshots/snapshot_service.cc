@@ -153,7 +153,7 @@ Result<proto::SnapshotList> SnapshotService::read_shelf(uint64_t directory, Gran
     std::ranges::sort(entries, {}, [](const auto& each) { return each.second.serial(); });
     for (const auto& [name, entry] : entries)
       *list.add_snapshots() = describe_snapshot(view, names_.keys(), name, entry, grant);
-    if (const auto schedule = get_record<stored::SnapshotSchedule>(view, key::schedule(directory))) {
+    if (const auto schedule = schedule_of(view, names_, directory)) {
       list.mutable_schedule()->set_every(schedule->every());
       list.mutable_schedule()->set_keep(schedule->keep());
     }
@@ -336,6 +336,7 @@ void SnapshotService::follow_schedules() {
     Instant next = kNever;
     const auto look = [&](std::string_view key, std::string_view value) {
       auto schedule = parse_record<stored::SnapshotSchedule>(value);
+      if (!is_in_force(names_, schedule)) return true;
       const int64_t now = loop.wall_time();
       const Duration left(schedule.every() - now % schedule.every());
       next = std::min(next, loop.now() + std::min(left, kLongestSleep));
