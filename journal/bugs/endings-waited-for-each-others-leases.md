@@ -14,6 +14,10 @@ So each revocation waited for the leases of all before it, and a removal takes s
 | Before the fix | 3 | About 6 in each |
 | After it, in the first minute | 3 | 2.7 to 3.4 |
 
-**Cost.** A list may be sent twice, which commits nothing more in the groups.
+**What was left.** A removal still waited out two leases in a row: one for the user's logins, and one for their root. And roots were revoked one at a time, so it also waited for those of all earlier removals.
+A trace on four overloaded cores showed each of those rounds taking 0.6 to 1 s, half of it in sending. Now the root goes first, and its round tells of the logins too. Different roots are revoked side by side.
+On an idle cluster a removal takes 0.36 s, down from 0.68 s. The one lease that is left is needed for answers that caches have handed on.
 
-**Test.** Only `system.promises` shows it, and only under load. No test stages it.
+**Cost.** A list may be sent twice, which commits nothing more in the groups. A removed user's shares end one commit later.
+
+**Test.** `Grants.RevocationsDoNotWaitForEachOthersLeases` and `Grants.ARemovalWaitsForOneLeaseWhoeverElseIsBeingRemoved`.

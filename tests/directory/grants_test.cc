@@ -1,4 +1,6 @@
 // Revoking a shared directory, or renewing a login, ends what was got through it and nothing else.
+#include <deque>
+
 #include "cache/mount_model.h"
 #include "client/leases/leases.h"
 #include "client/leases/removed_accounts.h"
@@ -6,6 +8,7 @@
 #include "client/names/still_tree.h"
 #include "directory/users.h"
 #include "protocol/inventory.wick.h"
+#include "protocol/safety_times.h"
 #include "servers/common/callers.h"
 #include "servers/run/job_root.h"
 
@@ -299,6 +302,46 @@ TEST(Grants, ARemovalEndsTheUsersSharesThoughTheirRootHasGone) {
     must(must(Admin::of(studio.cluster.client())).remove_account("guest"));
     EXPECT_CODE(third.names.read({passed_on, {"f"}}), Code::bad_capability);
     EXPECT_OK(third.names.read({studio.share, {"sub", "f"}}));
+  });
+}
+
+// Ends the shares of five users, a quarter of a lease apart, and gives the longest time that one took.
+Duration longest_ending(SimCluster& cluster, const std::function<void(User&)>& end) {
+  NameSpace founder(cluster.client());
+  std::deque<User> users;
+  std::vector<Capability> shares;
+  for (const std::string name : {"a", "b", "c", "d", "e"}) {
+    User& user = users.emplace_back(cluster, name, true);
+    shares.push_back(must(user.names.share(user.names.make("/work"), kRead)));
+    EXPECT_OK(founder.info(shares.back()));
+  }
+  Loop& loop = cluster.loop();
+  Duration longest{};
+  must(parallel_for(loop, users.size(), users.size(), [&](size_t index) -> Result<void> {
+    loop.sleep_for(static_cast<int>(index) * kCacheLease / 4);
+    const Instant began = loop.now();
+    end(users[index]);
+    longest = std::max(longest, loop.now() - began);
+    EXPECT_CODE(founder.info(shares[index]), Code::bad_capability);
+    return {};
+  }));
+  return longest;
+}
+
+TEST(Grants, RevocationsDoNotWaitForEachOthersLeases) {
+  with_names([](SimCluster& cluster, NameSpace&) {
+    const auto revoke = [](User& user) { must(user.names.revoke(user.names.at("/work"))); };
+    EXPECT_LT(longest_ending(cluster, revoke), kCacheLease * 3 / 2);
+  });
+}
+
+TEST(Grants, ARemovalWaitsForOneLeaseWhoeverElseIsBeingRemoved) {
+  with_names([](SimCluster& cluster, NameSpace& founder) {
+    const auto remove = [&](User& user) {
+      must(must(Admin::of(cluster.client())).remove_account(user.name));
+      EXPECT_CODE(founder.info(user.home), Code::bad_capability);
+    };
+    EXPECT_LT(longest_ending(cluster, remove), kCacheLease * 3 / 2);
   });
 }
 

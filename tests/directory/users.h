@@ -16,12 +16,14 @@ inline int64_t total(SimCluster& cluster, const std::string& counter) {
 }
 
 struct User {
-  User(SimCluster& cluster, const std::string& user)
+  // A removal revokes the root only if it is their own.
+  User(SimCluster& cluster, const std::string& user, bool owns_root = false)
       : name(user),
         home(NameSpace(cluster.client()).make("/users/" + user)),
         passes(must(must(Admin::of(cluster.client()))
-                        .add_account(user, {ObjectKind::file_pass, ObjectKind::run_pass},
-                                     root_at({.capability = home, .kind = EntryKind::directory})))),
+                        .add_account(
+                            user, {ObjectKind::file_pass, ObjectKind::run_pass},
+                            root_at({.capability = home, .kind = EntryKind::directory, .home = owns_root})))),
         session(must(Session::open(cluster.loop(), cluster.address(), {.pass = passes.at(0)}))),
         client{*session, {new_root(cluster), passes.at(0), passes.at(1)}},
         names(client) {}

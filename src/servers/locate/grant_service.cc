@@ -174,9 +174,10 @@ Result<void> GrantService::tell_of_all_ended() {
   return teller.finish();
 }
 
-Result<void> GrantService::finish_endings() {
+Result<void> GrantService::finish_endings() { return finish_endings(WICK_TRY(group_.latest_index())); }
+
+Result<void> GrantService::finish_endings(uint64_t through) {
   if (!is_open(Gate::queued_endings, group_.version())) return tell_of_all_ended();
-  const uint64_t through = WICK_TRY(group_.latest_index());
   for (;;) {
     Semaphore::Held turn = telling_.acquire(1, context_.loop().now() + kLongestWaitToTell);
     if (!turn) return fail(Code::busy, "the groups are still being told of the shares that have ended");

@@ -16,8 +16,9 @@ class GrantService final : public proto::GrantsService {
 
   // Ends all that has been got through the account's logins so far. No other group knows that yet.
   Result<void> end_logins_of(uint64_t account);
-  // Blocks until every group and cache knows of all that has ended so far.
+  // Blocks until every group and cache knows of all that has ended so far, or up to that index of the log.
   Result<void> finish_endings();
+  Result<void> finish_endings(uint64_t through);
   // The same for groups that may know of nothing. It reads every grant's record.
   Result<void> tell_of_all_ended();
 

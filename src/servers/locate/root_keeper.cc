@@ -8,6 +8,7 @@ namespace wick::locate {
 namespace {
 
 constexpr Duration kPatience = 2s;
+constexpr size_t kRootsAtOnce = 16;
 constexpr std::array kAbsences{Code::not_found, Code::not_directory, Code::bad_capability, Code::denied};
 
 Result<void> commit(const ServerContext& context, Command& command) {
@@ -31,15 +32,18 @@ Result<void> adopt_root(const ServerContext& context, const proto::Account& acco
   return commit(context, command);
 }
 
+Result<bool> is_still_abandoned(const ServerContext& context, uint64_t root) {
+  return context.replicas.group(kLocateGroup).query([&](View& view) -> Result<bool> {
+    return is_abandoned(view, root);
+  });
+}
+
 Result<void> revoke(const ServerContext& context, uint64_t root) {
   const Result<Capability> capability = present(context, root);
   if (!capability)
     return capability.error().code == Code::not_found ? Result<void>() : fail(capability.error());
   // If a later leader has finished this meanwhile, the capability may already be a new user's.
-  if (!WICK_TRY(context.replicas.group(kLocateGroup).query([&](View& view) -> Result<bool> {
-        return is_abandoned(view, root);
-      })))
-    return {};
+  if (!WICK_TRY(is_still_abandoned(context, root))) return {};
   return revoke_at_home(context.session, context.keys.server_pass(), *capability,
                         context.loop().now() + kPatience);
 }
@@ -62,18 +66,30 @@ Result<void> adopt_roots(const ServerContext& context) {
   }
 }
 
-Result<void> revoke_abandoned_roots(const ServerContext& context) {
+Result<void> RootRevoker::revoke_in_turn(uint64_t root) {
+  turn_ended_.wait_for([&] { return !in_hand_.contains(root); });
+  in_hand_.insert(root);
+  const Finally end_turn([&] {
+    in_hand_.erase(root);
+    turn_ended_.notify_all();
+  });
+  if (!WICK_TRY(is_still_abandoned(context_, root))) return {};
+  if (const Result<void> revoked = revoke(context_, root); !revoked)
+    return revoked.error().code == Code::bad_capability ? fail(Code::busy) : revoked;
+  Command command;
+  command.set_root_revoked(root);
+  return commit(context_, command);
+}
+
+Result<void> RootRevoker::revoke_abandoned() {
+  using Roots = std::vector<uint64_t>;
   for (;;) {
-    const uint64_t root =
-        WICK_TRY(context.replicas.group(kLocateGroup).query([](View& view) -> Result<uint64_t> {
-          return next_abandoned_root(view);
-        }));
-    if (root == 0) return {};
-    if (const Result<void> revoked = revoke(context, root); !revoked)
-      return revoked.error().code == Code::bad_capability ? fail(Code::busy) : revoked;
-    Command command;
-    command.set_root_revoked(root);
-    WICK_TRY(commit(context, command));
+    const Roots roots = WICK_TRY(context_.replicas.group(kLocateGroup).query([](View& view) -> Result<Roots> {
+      return abandoned_roots(view, kRootsAtOnce);
+    }));
+    WICK_TRY(parallel_for(context_.loop(), roots.size(), kRootsAtOnce,
+                          [&](size_t index) { return revoke_in_turn(roots[index]); }));
+    if (roots.size() < kRootsAtOnce) return {};
   }
 }
 

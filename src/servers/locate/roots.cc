@@ -39,9 +39,14 @@ void leave_root(Transaction& transaction, uint64_t account, const proto::Root& r
 
 bool is_abandoned(View& view, uint64_t root) { return view.get(abandoned_key(root)).has_value(); }
 
-uint64_t next_abandoned_root(View& view) {
-  const std::optional<std::string> key = first_key(view, kAbandonedKeys);
-  return key ? get_big_endian<uint64_t>(&(*key)[kAbandonedKeys.size()]) : 0;
+std::vector<uint64_t> abandoned_roots(View& view, size_t most) {
+  std::vector<uint64_t> roots;
+  view.scan(kAbandonedKeys, prefix_end(kAbandonedKeys),
+            [&](std::string_view key, std::string_view /*value*/) {
+              roots.push_back(get_big_endian<uint64_t>(&key[kAbandonedKeys.size()]));
+              return roots.size() < most;
+            });
+  return roots;
 }
 
 void note_root_revoked(Transaction& transaction, uint64_t root) { transaction.erase(abandoned_key(root)); }

@@ -92,8 +92,7 @@ void remove_some_members(Transaction& transaction);
 Result<void> take_root(Transaction& transaction, uint64_t account, const proto::Root& root);
 void leave_root(Transaction& transaction, uint64_t account, const proto::Root& root, bool spares);
 bool is_abandoned(View& view, uint64_t root);
-// 0 if there is none.
-uint64_t next_abandoned_root(View& view);
+std::vector<uint64_t> abandoned_roots(View& view, size_t most);
 void note_root_revoked(Transaction& transaction, uint64_t root);
 
 // Servers.

@@ -13,7 +13,6 @@
 #include "servers/common/shared_settings.h"
 #include "servers/common/silence.h"
 #include "servers/locate/group_founder.h"
-#include "servers/locate/root_keeper.h"
 #include "servers/storage/roster_news.h"
 
 namespace wick::locate {
@@ -264,8 +263,8 @@ Result<proto::Account> TableService::renew_account(Call& call, const proto::Acco
 
 Result<proto::Nothing> TableService::finish_removals(Call& call, const proto::Nothing& /*request*/) {
   WICK_TRY(require_admin(call));
-  WICK_TRY(busy_if_silent(tell_groups_of_removals()));
-  WICK_TRY(busy_if_silent(revoke_roots()));
+  WICK_TRY(busy_if_silent(end_removed()));
+  WICK_TRY(busy_if_silent(announce_departures()));
   return proto::Nothing();
 }
 
@@ -274,13 +273,14 @@ Result<proto::ClusterMap> TableService::read_roster() {
       [&](View& view) -> Result<proto::ClusterMap> { return roster_in_force(view, context_.keys); });
 }
 
-Result<void> TableService::tell_groups_of_removals() {
-  WICK_TRY(shut_out_removed());
+Result<void> TableService::announce_departures() {
   return files::announce_departures(context_, WICK_TRY(read_roster()));
 }
 
 Result<void> TableService::inform_new_groups() {
-  WICK_TRY(tell_groups_of_removals());
+  WICK_TRY(shut_out_removed());
+  WICK_TRY(grants_.finish_endings());
+  WICK_TRY(announce_departures());
   return grants_.tell_of_all_ended();
 }
 
@@ -299,22 +299,26 @@ Result<void> TableService::shut_out_removed() {
   for (uint64_t last = kFounderAccount - 1;; context_.loop().yield()) {
     const Page page =
         WICK_TRY(group_.query([&](View& view) -> Result<Page> { return removed_after(view, last); }));
-    if (!page) return grants_.finish_endings();
+    if (!page) return {};
     if (!page->empty()) WICK_TRY(shut_out(context_, *page));
   }
 }
 
-Result<void> TableService::revoke_roots() {
-  const Semaphore::Held turn = revoking_.acquire();
-  return revoke_abandoned_roots(context_);
+// A root's revocation tells of all that is queued, so the user's logins usually end within the same lease.
+// They must end even if the root cannot be revoked yet.
+Result<void> TableService::end_removed() {
+  WICK_TRY(shut_out_removed());
+  const uint64_t through = WICK_TRY(group_.latest_index());
+  Result<void> revoked = roots_.revoke_abandoned();
+  WICK_TRY(grants_.finish_endings(through));
+  return revoked;
 }
 
 void TableService::spread_removals() {
   while (true) {
     const uint64_t known = removals_;
     const auto finish = [this]() -> Result<void> {
-      WICK_TRY(shut_out_removed());
-      WICK_TRY(revoke_roots());
+      WICK_TRY(end_removed());
       return adopt_roots(context_);
     };
     std::ignore = retry({context_.loop(), kRemovalRetryPause}, finish, any_error);

@@ -5,6 +5,7 @@
 #include "servers/common/context.h"
 #include "servers/locate/finishing_instances.h"
 #include "servers/locate/grant_service.h"
+#include "servers/locate/root_keeper.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -63,8 +64,8 @@ class TableService final : public proto::LocateService {
   Result<proto::Granted> admit_to_fleet(Call& call, const std::string& name);
   Result<void> disband_removed_fleets();
   Result<void> shut_out_removed();
-  Result<void> tell_groups_of_removals();
-  Result<void> revoke_roots();
+  Result<void> end_removed();
+  Result<void> announce_departures();
   void spread_soon();
   void mark_as_revoked(uint64_t account);
   template <typename Reply>
@@ -75,7 +76,7 @@ class TableService final : public proto::LocateService {
   FinishingInstances finishing_;
   uint64_t removals_ = 0;
   Signal removed_{context_.loop()};
-  Semaphore revoking_{context_.loop(), 1};
+  RootRevoker roots_{context_};
   GrantService grants_{context_, [this] { spread_soon(); }};
 };
 
