@@ -115,6 +115,8 @@ std::vector<std::string> Sample::troubles() const {
   note(found, jobs, "jobs", "with failed tasks", [&](const proto::JobStatus& job) {
     return job.finished() == 0 && tasks_in(job, proto::FAILED) > 0 ? name(job) : "";
   });
+  note(found, jobs, "jobs", "ending again and again",
+       [&](const proto::JobStatus& job) { return job.keeps_ending() ? name(job) : ""; });
   return found;
 }
 

@@ -71,7 +71,8 @@ struct Sample {
 
   // From the run service. If that did not answer, these are empty and `queue_error` says why.
   proto::PoolStatus pool;
-  // The running, the stranded, the unfinished, the latest failures and the rest, each newest first.
+  // The running, the stranded, the unfinished, the troubled, the latest failures and the rest, each newest
+  // first.
   std::vector<proto::JobStatus> jobs;
   std::map<uint64_t, std::string> users;  // The owners of those jobs, for an administrator.
   uint64_t stranded_jobs = 0;

@@ -144,7 +144,11 @@ Result<void> Sampler::ask_queue(Sample& sample) {
   const auto show = [&](proto::JobStatus& job) {
     if (std::ranges::count(listed, job.id(), &proto::JobStatus::id) == 0) listed.push_back(std::move(job));
   };
-  // A long job may fail behind any number of newer ones.
+  // A long job may fail behind any number of newer ones, and so may its tasks.
+  proto::JobQuery troubled;
+  troubled.set_unfinished(true);
+  troubled.set_troubled(true);
+  for (proto::JobStatus& job : WICK_TRY(jobs.list(kMostFailures, troubled, everyone))) show(job);
   proto::JobQuery failures;
   failures.set_latest_failures(true);
   for (proto::JobStatus& job : WICK_TRY(jobs.list(kMostFailures, failures, everyone))) {

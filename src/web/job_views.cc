@@ -1,6 +1,8 @@
 // A job's tasks, and the end of one attempt's log.
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "client/jobs/jobs_calls.h"
 #include "web/views.h"
 
@@ -15,8 +17,8 @@ struct Tail {
   std::string bytes;
 
   Result<void> take(uint64_t offset, std::string_view piece) {
-    if (offset != from + bytes.size()) *this = {offset, {}};
-    bytes += piece;
+    if (offset < from || offset > from + bytes.size()) *this = {offset, {}};
+    bytes.replace(offset - from, piece.size(), piece);
     const size_t extra = bytes.size() - std::min(bytes.size(), kTailSize);
     bytes.erase(0, extra);
     from += extra;
@@ -31,22 +33,49 @@ struct Tail {
   }
 };
 
-Result<std::array<Tail, 2>> read_tails(const Client& client, const proto::Attempt& attempt,
-                                       std::array<uint64_t, 2> from) {
-  std::array<Tail, 2> tails;
-  if (attempt.has_ending()) {
-    for (const size_t stream : {0, 1}) {
-      const proto::Log& log = stream == 0 ? attempt.ending().out() : attempt.ending().err();
-      WICK_TRY(read_log(client, log, log.size() - std::min<uint64_t>(log.size(), kTailSize),
-                        std::bind_front(&Tail::take, &tails.at(stream))));
-    }
-  } else if (!attempt.process().empty()) {
+// The last parts of a stream's log on the servers, as many as the tail needs.
+struct LastParts {
+  std::deque<proto::Log> logs;
+
+  uint64_t size() const { return logs.empty() ? 0 : logs.back().size(); }
+
+  void add(const proto::Log& log) {
+    if (log.size() <= size()) return;
+    logs.push_back(log);
+    while (logs.front().size() + kTailSize <= size()) logs.pop_front();
+  }
+
+  Result<Tail> read(const Client& client) const {
+    Tail tail;
+    const uint64_t from = size() - std::min<uint64_t>(size(), kTailSize);
+    for (const proto::Log& log : logs)
+      WICK_TRY(read_log(client, log, from, std::bind_front(&Tail::take, &tail)));
+    return tail;
+  }
+};
+
+Result<std::array<Tail, 2>> read_tails(const Client& client, const Capability& job,
+                                       const proto::Attempt& attempt, std::array<uint64_t, 2> from) {
+  if (!attempt.has_ending() && !attempt.process().empty()) {
+    std::array<Tail, 2> tails;
     const auto take = [&](Stream stream, uint64_t offset, std::string_view piece) {
       return tails.at(static_cast<size_t>(stream)).take(offset, piece);
     };
     WICK_TRY(read_output(client, WICK_TRY(process_of(client, attempt)), false, take, from));
+    return tails;
   }
-  return tails;
+  LastParts out;
+  LastParts err;
+  const auto add = [&](const auto& both) -> Result<void> {
+    out.add(both.out());
+    err.add(both.err());
+    return {};
+  };
+  if (!attempt.has_ending() || attempt.ending().cause() == proto::Ending::LOST)
+    WICK_TRY(list_log_pieces(client, job, attempt, add));
+  WICK_TRY(add(attempt.ending()));
+  Tail of_out = WICK_TRY(out.read(client));
+  return std::array{std::move(of_out), WICK_TRY(err.read(client))};
 }
 
 Json attempt_view(const proto::Attempt& attempt) {
@@ -107,7 +136,7 @@ Result<Json> log_view(const Client& client, uint64_t id, uint64_t task, uint64_t
   }
   if (shown == nullptr) return view;
   view["shown"] = shown->number();
-  const auto tails = read_tails(client, *shown, attempt == 0 ? std::array<uint64_t, 2>() : from);
+  const auto tails = read_tails(client, job, *shown, attempt == 0 ? std::array<uint64_t, 2>() : from);
   if (!tails) {
     view["unreadable"] = cli::printable(tails.error().message);
     return view;

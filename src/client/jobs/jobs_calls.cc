@@ -156,6 +156,24 @@ Result<void> read_log(const Client& client, const proto::Log& log, uint64_t offs
   });
 }
 
+Result<void> list_log_pieces(const Client& client, const Capability& job, const proto::Attempt& attempt,
+                             const std::function<Result<void>(const proto::LogPiece&)>& visit) {
+  proto::LogPieceQuery query;
+  query.set_epoch(attempt.epoch());
+  for (;;) {
+    const auto page = WICK_TRY(despite_stops(client.session.loop(), [&] {
+      return proto::RunStub(client.session.kernel()).list_log_pieces(job, query, {client.deadline()});
+    }));
+    if (page.pieces().empty()) return {};
+    for (const proto::LogPiece& piece : page.pieces()) {
+      const uint64_t end = piece.out().size() + piece.err().size();
+      if (end <= query.after()) return fail(Code::corrupt, "the pieces of a log are out of order");
+      query.set_after(end);
+      WICK_TRY(visit(piece));
+    }
+  }
+}
+
 Result<void> read_output(const Client& client, const Capability& process, bool follow,
                          const std::function<Result<void>(Stream, uint64_t, std::string_view)>& sink,
                          std::array<uint64_t, 2> offsets, bool whole) {

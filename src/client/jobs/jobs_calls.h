@@ -27,6 +27,9 @@ Result<JobResult> result_of(const proto::JobNews& news);
 // Hands over a log from `offset` on, each piece with its own offset.
 Result<void> read_log(const Client& client, const proto::Log& log, uint64_t offset,
                       const std::function<Result<void>(uint64_t, std::string_view)>& sink);
+// The pieces of its log that an attempt's processor has sent to the run service, in order.
+Result<void> list_log_pieces(const Client& client, const Capability& job, const proto::Attempt& attempt,
+                             const std::function<Result<void>(const proto::LogPiece&)>& visit);
 // Hands over what a process writes until it ends or, without `follow`, what it has written so far.
 // `offsets` say where to start in each `Stream`.
 Result<void> read_output(const Client& client, const Capability& process, bool follow,

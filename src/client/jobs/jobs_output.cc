@@ -107,25 +107,15 @@ Result<void> Reader::read_live(const proto::Attempt& attempt, bool follow) {
 }
 
 Result<void> Reader::read_pieces(const proto::Attempt& attempt) {
-  proto::LogPieceQuery query;
-  query.set_epoch(attempt.epoch());
-  for (;;) {
-    const auto page = WICK_TRY(despite_stops(loop_, [&] {
-      return proto::RunStub(client_.session.kernel()).list_log_pieces(job_, query, {client_.deadline()});
-    }));
-    if (page.pieces().empty()) return {};
-    for (const proto::LogPiece& piece : page.pieces()) {
-      const uint64_t end = piece.out().size() + piece.err().size();
-      if (end <= query.after()) return fail(Code::corrupt, "the pieces of a log are out of order");
-      query.set_after(end);
-      for (const Stream stream : {Stream::out, Stream::err}) {
-        const uint64_t reached = position(attempt).offsets.at(static_cast<size_t>(stream));
-        WICK_TRY(
-            read_log(client_, stream == Stream::out ? piece.out() : piece.err(), reached,
-                     [&](uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); }));
-      }
+  return list_log_pieces(client_, job_, attempt, [&](const proto::LogPiece& piece) -> Result<void> {
+    for (const Stream stream : {Stream::out, Stream::err}) {
+      const uint64_t reached = position(attempt).offsets.at(static_cast<size_t>(stream));
+      WICK_TRY(
+          read_log(client_, stream == Stream::out ? piece.out() : piece.err(), reached,
+                   [&](uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); }));
     }
-  }
+    return {};
+  });
 }
 
 Result<void> Reader::read_ended(const proto::Attempt& attempt) {

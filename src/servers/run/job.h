@@ -57,6 +57,8 @@ class Job {
   bool has_failed_too_often() const {
     return record.max_failures() != 0 && tasks.count(proto::FAILED) >= record.max_failures();
   }
+  // Whether it is a service that has ended quickly more than once in a row. Its present start may be sound.
+  bool has_kept_ending() const { return record.service() && tasks[0].retries > 1; }
   // How many of its ready tasks its own limits let start now.
   size_t startable() const;
 

@@ -267,6 +267,11 @@ void JobTable::changed(Job& job) {
   journal_.charge(kJobCost);
   const bool over = has_ended(job.state()) && !job.record.has_order();
   if (over != job.finished()) over ? finish(job) : reopen(job);
+  if (!over && (job.tasks.count(proto::FAILED) > 0 || job.has_kept_ending())) {
+    queue_->troubled.emplace(job.id(), queue_->jobs.at(job.id()));
+  } else {
+    queue_->troubled.erase(job.id());
+  }
   save(job);
   backlog_.update(job);
   gather_news(job);

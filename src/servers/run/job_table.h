@@ -35,6 +35,8 @@ class JobTable {
   Result<std::shared_ptr<Job>> find_remains(uint64_t id);
 
   const Jobs& unfinished() const { return queue_->jobs; }
+  // Of those, the ones that have failed tasks or have kept ending.
+  const Jobs& troubled() const { return queue_->troubled; }
   Environments& environments() { return environments_; }
   // Fails unless the account may have one more unfinished job, with that many tasks.
   Result<void> require_room(uint64_t account, uint64_t tasks);
@@ -78,6 +80,7 @@ class JobTable {
     ~Queue();
 
     Jobs jobs;
+    Jobs troubled;
     Owners owners;
     std::deque<std::shared_ptr<Job>> unsettled;
     Jobs recent;  // Finished ones.

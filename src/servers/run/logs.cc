@@ -89,6 +89,7 @@ Result<void> keep_piece(const ServerContext& context, Journal& journal, Placemen
   attempt.may_have_pieces = true;
   WICK_TRY(keep_files(context, journal, stored_at, logs));
   journal.put(stored_at, record_of(logs));
+  ++context.loop().counter("run_log_pieces_total");
   // The sweeper may have erased this attempt's pieces while the files were being kept, so they are marked
   // again.
   if (attempt.stage == Placement::Stage::gone && attempt.ending().cause() != proto::Ending::LOST)

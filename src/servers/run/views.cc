@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "servers/run/dependencies.h"
+#include "servers/run/endings.h"
 #include "servers/run/keys.h"
 #include "servers/run/logs.h"
 
@@ -96,7 +97,15 @@ void add_outcome(proto::TaskStatus& task, const proto::Attempt& attempt) {
   task.set_why(ending.reason().empty() ? fmt::format("exit status {}", ending.status()) : ending.reason());
 }
 
-bool matches(const Job& job, const proto::JobQuery& query) {
+bool keeps_ending(Farm& farm, const Job& job) {
+  if (job.finished() || job.record.paused() || !job.has_kept_ending()) return false;
+  if (job.running.empty()) return true;
+  const int64_t placed = farm.attempts.find(job.running.begin()->second)->record.attempt().placed();
+  return farm.context.loop().wall_time() - placed < kSoundRun.count();
+}
+
+bool matches(Farm& farm, const Job& job, const proto::JobQuery& query) {
+  if (query.troubled() && job.tasks.count(proto::FAILED) == 0 && !keeps_ending(farm, job)) return false;
   const auto same_letter = [](unsigned char one, unsigned char other) {
     return std::tolower(one) == std::tolower(other);
   };
@@ -168,7 +177,7 @@ Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& q
                           [&](std::string_view key, std::string_view) { ids.push_back(~last_number(key)); }));
     return ids.size() < limit ? 0 : ids.back();
   }
-  const JobTable::Jobs& jobs = farm.jobs.unfinished();
+  const JobTable::Jobs& jobs = query.troubled() ? farm.jobs.troubled() : farm.jobs.unfinished();
   size_t seen = 0;
   for (auto each = std::reverse_iterator(jobs.upper_bound(newest)); each != jobs.rend(); ++each) {
     if (account == kEveryone || each->second->record.account() == account) ids.push_back(each->first);
@@ -201,6 +210,7 @@ proto::JobStatus job_status(Farm& farm, const Job& job) {
   *status.mutable_uses() = record.uses();
   status.set_rushed(record.rushed_at() != 0);
   status.set_service(record.service());
+  status.set_keeps_ending(keeps_ending(farm, job));
   status.set_cores(record.cores());
   status.set_memory(record.memory());
   status.set_gpus(record.gpus());
@@ -305,7 +315,7 @@ Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQu
     const Result<std::shared_ptr<Job>> job = farm.jobs.find(id);
     if (!job && job.error().code == Code::not_found) continue;
     farm.steering.wait_until_settled(*WICK_TRY(job));
-    if (!matches(**job, query) || (admits && !WICK_TRY(admits(**job)))) continue;
+    if (!matches(farm, **job, query) || (admits && !WICK_TRY(admits(**job)))) continue;
     proto::JobStatus& status = *page.add_jobs() = job_status(farm, **job);
     // The founder's jobs have the whole name space, so no lead chooses when they run.
     const bool is_withheld = grant != GrantId::none && (*job)->record.account() == kFounderAccount;
