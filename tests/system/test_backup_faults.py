@@ -9,12 +9,14 @@ import time
 import unittest
 from unittest import mock
 
-from cluster import ClusterTest, eventually
+from cluster import SANITIZED, ClusterTest, eventually
 from studio import connect
 
 import wick
 
 MEGABYTE = 1 << 20
+# A sanitized command needs four times as long for the same work.
+STEP = 0.012 if SANITIZED else 0.003
 
 FULL_DISK = r"""
 mkdir disk
@@ -66,7 +68,7 @@ class BackupFaults(ClusterTest):
         with cluster.start(*words, stdout=subprocess.DEVNULL) as process:
             def step():
                 process.send_signal(signal.SIGCONT)
-                time.sleep(0.003)
+                time.sleep(STEP)
                 process.send_signal(signal.SIGSTOP)
                 self.assertIsNone(process.poll())
                 return is_due()

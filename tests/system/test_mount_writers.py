@@ -10,6 +10,8 @@ from cluster import CORES, SANITIZED, eventually, pids_of
 from deaths import DeathsTest
 from mounts import shell
 
+SERVERS = ("s0", "s1", "s2")
+
 # Like OpenEXR, it goes back at the end to fill in a header.
 LARGE_WRITER = """python3 -c '
 import hashlib, os, sys
@@ -201,19 +203,24 @@ mapped("third")""")
         """Whether a job's close returned without the servers. They then stay away for 32 s."""
         (self.a / "frame").write_text("old")
         (self.a / "started").unlink(missing_ok=True)
-        (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
-                                            touch started; sleep 600 3>&- & wait""")
+        # The second file makes it claim the directory, and wait for that.
+        (self.a / "careless").write_text("""kill -STOP $$; exec 3> frame; echo whole >&3; : > started
+                                            kill -STOP $$; exec 3>&-; exit 0""")
+        servers = [node["pid"] for name, node in self.cluster.nodes().items() if name in SERVERS]
         command = f"bash careless {os.urandom(8).hex()}"
         job = self.cluster.text("submit", "--cwd", self.name, "--", *command.split())
-        eventually((self.b / "started").exists)
-        eventually(lambda: len(pids_of(command)) == 1)
-        self.cluster.run("fault", "kill", "s0", "s1", "s2")
+        [writer] = eventually(lambda: pids_of(command))
+        # No command may come between the write and the close, since an idle claim is soon given back.
+        for victims in [], servers:
+            eventually(lambda: "State:\tT" in Path(f"/proc/{writer}/status").read_text())
+            for pid in victims:
+                os.kill(pid, signal.SIGKILL)
+            os.kill(writer, signal.SIGCONT)
         given_up = time.monotonic() + 29
-        os.kill(pids_of(command)[0], signal.SIGUSR1)
         eventually(lambda: not pids_of(command) or time.monotonic() > given_up, 90)
         was_behind = not pids_of(command)
         time.sleep(32 if was_behind else 0)
-        for server in ("s0", "s1", "s2"):
+        for server in SERVERS:
             self.cluster.run("node", "start", server)
         self.cluster.run("wait", job)
         self.assertEqual((self.b / "frame").read_text(), "whole\n")
