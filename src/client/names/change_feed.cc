@@ -166,8 +166,8 @@ Result<void> ChangeFeed::read(const Client& client, uint64_t object) {
   }
   // An entry that ends between two pages is in both.
   const auto order = [](const ChangesPage::Change& change) {
-    return std::tuple(change.version(), change.entry_version(), change.action(),
-                      std::string_view(change.name()));
+    return std::tuple(change.held_at() != 0 ? change.held_at() : change.version(), change.entry_version(),
+                      change.action(), std::string_view(change.name()));
   };
   std::ranges::sort(*all.mutable_changes(), {}, order);
   const ChangesPage::Change* last = nullptr;
