@@ -19,6 +19,7 @@
 #include "client/jobs/present_folder.h"
 #include "client/names/branch.h"
 #include "client/names/scaffold.h"
+#include "client/names/snapshot_calls.h"
 #include "client/names/still_tree.h"
 #include "client/names/tree_progress.h"
 #include "client/names/tree_stamps.h"
@@ -216,7 +217,8 @@ class Exporter {
           Error{Code::denied, "it is a link, which only whoever may bring it back by a rollback can export"});
     }
     // A name that has been revoked must not come back to life.
-    const Result<int64_t> time = names_.directory_time(entry.capability);
+    const Result<int64_t> time =
+        names_.directory_time(WICK_TRY(past_removal(client_, parent.directory(), entry)).capability);
     if (!time) return walk_.pass_over(path, time.error());
     if (!places_.has_written(entry.capability.object))
       links_.push_back({path, entry.capability.object, place});

@@ -93,7 +93,8 @@ TEST(Schedules, AndRollbacksGoOnBehindAFolderNamedSnapshots) {
     const Target show{names.make("/show")};
     must(snapshots.create(show, "empty"));
     must(snapshots.schedule(show, SnapshotSchedule{1min, 20}));
-    names.make("/show/.snapshots");
+    must(names.mkdir(show.child(".snapshots")));
+    ASSERT_EQ(names.names_in(show).size(), 1);
     EXPECT_TRUE(cluster.eventually([&] { return snapshots_of(names, show).size() > 3; }, 4min));
     must(snapshots.roll_back(show, "empty"));
     EXPECT_TRUE(names.names_in(show).empty());

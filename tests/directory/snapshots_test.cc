@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "client/names/custody.h"
 #include "client/names/name_cache.h"
 #include "directory/snapshot_testing.h"
 #include "protocol/frozen.h"
@@ -66,6 +67,34 @@ TEST(Snapshots, AreReadOnlyAndUnlistedAndGiveNoRightThatThePathDidNot) {
     must(snapshots.remove(names.at("/show"), "monday"));
     EXPECT_CODE(names.list_page(frames.capability, ""), Code::bad_capability);
     EXPECT_CODE(names.lookup(names.at("/show/.snapshots")), Code::not_found);
+  });
+}
+
+TEST(Snapshots, KeepTheSealedTreesOfTheirLinksOnlyIfTheyHeldThem) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    must(names.write({names.make("/work"), {"model"}}, "mesh"));
+    const Target shot{names.make("/show/shot")};
+    names.make("/show/assets/hero");
+    const std::map<std::string, std::string> homes{
+        {"inside", "/show/assets/hero/v1"}, {"outside", "/v1"}, {"revoked", "/show/v2"}, {"late", "/v3"}};
+    for (const auto& [link, home] : homes)
+      must(names.link(shot.child(link), must(names.seal(names.at("/work"), names.at(home))).capability));
+    const Capability owned =
+        must(present_capability(names.client().session, *cluster.login().admin_pass,
+                                names.get("/show/v2").capability.object, names.client().deadline()));
+    must(object::revoke(names.client().session.kernel(), owned, names.client().deadline()));
+    must(Snapshots(names.client()).create(names.at("/show"), "monday"));
+    must(names.rename(names.at("/v3"), names.at("/show/v3")));
+    const auto read = [&](std::string_view link) {
+      return names.read(names.at(fmt::format("/show/.snapshots/monday/shot/{}/model", link)));
+    };
+    EXPECT_EQ(must(read("outside")), "mesh");
+    for (const char* path : {"/show/assets", "/v1", "/show/v3"}) must(names.remove_tree(names.at(path)));
+    must(names.forget(names.at("/"), true));
+    cluster.loop().sleep_for(kTimeToReclaim);
+    cluster.restart(cluster.leader(group_holding(shot.start)));
+    EXPECT_EQ(must(read("inside")), "mesh");
+    for (const char* link : {"outside", "revoked", "late"}) EXPECT_FALSE(read(link)) << link;
   });
 }
 

@@ -125,13 +125,32 @@ class Snapshots(MountTest):
         said = self.cluster.run("export", "/film/.snapshots/nightly", env=user, status=1).stderr
         self.assertIn(b"textures is a link", said)
 
-    @known_bug("a link in a snapshot leads to the live tree, even if the snapshot has that tree")
     def test_its_link_to_a_sealed_tree_outlasts_the_removal_of_that(self):
         self.cluster.run("seal", f"{self.name}/shot", f"{self.name}/v1")
         self.cluster.run("ln", f"{self.name}/v1", f"{self.name}/asset")
         self.w.create_snapshot(self.name, "monday")
+        self.assertIn("frames", os.listdir(self.b / ".snapshots/monday/asset"))
         self.cluster.run("rm", "-r", f"{self.name}/v1")
-        self.cluster.run("cat", f"{self.name}/.snapshots/monday/asset/frames/1")
+        self.cluster.run("forget", "-r", self.name)
+        frame = ".snapshots/monday/asset/frames/1"
+        self.assertEqual(self.cluster.text("cat", f"{self.name}/{frame}"), "one")
+        self.assertEqual((self.b / frame).read_text(), "one\n")
+        shell("diff -r asset v1", cwd=self.b / ".snapshots/monday")
+        self.assertEqual(self.w.submit(["cat", frame], cwd=self.name).wait(60).stdout, b"one\n")
+
+    def test_its_export_and_seal_have_links_to_folders_that_have_been_removed(self):
+        self.cluster.run("seal", f"{self.name}/shot", f"{self.name}/v1")
+        for folder in ("v1", "shot"):
+            self.cluster.run("ln", f"{self.name}/{folder}", f"{self.name}/link-to-{folder}")
+        self.w.create_snapshot(self.name, "monday")
+        monday = f"{self.name}/.snapshots/monday"
+        before = self.cluster.run("export", monday).stdout
+        for folder in ("v1", "shot"):
+            self.cluster.run("rm", "-r", f"{self.name}/{folder}")
+        self.assertEqual(self.cluster.run("export", monday).stdout, before)
+        self.cluster.run("seal", monday, f"{self.name}/copy")
+        for folder in ("v1", "shot"):
+            self.assertEqual(self.cluster.text("cat", f"{self.name}/copy/link-to-{folder}/frames/1"), "one")
 
     def test_it_has_a_file_that_a_task_is_moving(self):
         job = self.w.submit(["sh", "-c", "mv scene final; sleep 600"], cwd=self.name, outputs=["final"])

@@ -7,6 +7,7 @@
 
 #include "client/names/name_calls.h"
 #include "client/names/scaffold.h"
+#include "client/names/snapshot_calls.h"
 #include "client/names/still_tree.h"
 #include "client/names/tree_stamps.h"
 #include "client/names/tree_walk.h"
@@ -172,7 +173,8 @@ class Sealer {
       const auto original = std::ranges::lower_bound(page, copy.name, {}, &Entry::name);
       if (original == page.end() || original->name != copy.name)
         return fail(Code::corrupt, "the reply is malformed");
-      const Result<Branch> child = source.below(*original);
+      const Result<Branch> child =
+          source.below(WICK_TRY(past_removal(client_, source.directory(), *original)));
       Result<void> sealed = child ? fill_and_seal(*child, into, copy) : fail(child.error());
       if (sealed || !spoils_one_name(sealed.error())) return sealed;
       // A server knows a directory only by its capability, so it cannot say which one was refused.

@@ -26,5 +26,8 @@ Result<Reply> ask_about_snapshots(const Client& client, const Capability& direct
 Result<Snapshot> take_snapshot(const Client& client, const Target& tree, std::string_view name, bool is_undo);
 // The top of one of the directory's snapshots, as in `StillTree::hold`.
 Result<Capability> unsealed_top(const Client& client, const Capability& directory, std::string_view name);
+// The entry, unless it is a link in a snapshot to a directory that has been removed since. Then it leads to
+// that directory in the same snapshot, if that has it.
+Result<Entry> past_removal(const Client& client, const Capability& directory, Entry entry);
 
 }  // namespace wick

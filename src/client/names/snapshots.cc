@@ -8,6 +8,8 @@
 #include "client/names/shelves.h"
 #include "client/names/snapshot_calls.h"
 #include "client/names/snapshot_hold.h"
+#include "protocol/frozen.h"
+#include "protocol/outage.h"
 
 namespace wick {
 namespace {
@@ -75,6 +77,19 @@ Result<Snapshot> take_snapshot(const Client& client, const Target& tree, std::st
   request.set_is_undo(is_undo);
   return snapshot_from(
       WICK_TRY(ask_about_snapshots(client, top.capability, &DirectorySnapshotsStub::create, request)));
+}
+
+Result<Entry> past_removal(const Client& client, const Capability& directory, Entry entry) {
+  if (entry.kind != EntryKind::directory || entry.home || !is_frozen(directory.object)) return entry;
+  const auto live = name_calls::describe(client, entry.capability);
+  if (live || live.error().code != Code::not_found) return entry;
+  proto::SnapshotRequest request;
+  request.set_name(entry.name);
+  const auto twin =
+      DirectorySnapshotsStub(client.session.kernel()).find_twin(directory, request, {client.deadline()});
+  if (!twin && is_outage(twin.error())) return fail(twin.error());
+  if (twin) entry.capability = WICK_TRY(Capability::from_wire(twin->capability()));
+  return entry;
 }
 
 Result<Snapshot> Snapshots::create(const Target& tree, std::string_view name) {

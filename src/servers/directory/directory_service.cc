@@ -22,6 +22,7 @@
 #include "servers/directory/reading.h"
 #include "servers/directory/sharing.h"
 #include "servers/directory/shows/guards.h"
+#include "servers/directory/snapshots/cut_links.h"
 #include "servers/directory/sweeper.h"
 #include "servers/directory/viewer.h"
 
@@ -131,7 +132,7 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Call& call,
     if (!entry) return no_such_name(name);
     forbid_reuse_of_links(view, start, *entry);
     if (walked == request.names_size() || kind_of(*entry) != EntryKind::directory ||
-        group_of(entry->object()) != names_.id()) {
+        group_of(entry->object()) != names_.id() || prefers_twin(directory, *entry)) {
       proto::LookupReply reply;
       reply.set_walked(walked);
       if (!viewer.show(current, directory, name, *entry, *reply.mutable_entry())) return held_up();

@@ -3,6 +3,7 @@
 #include "protocol/gates.h"
 #include "servers/common/callers.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/snapshots/cut_links.h"
 
 namespace wick::directory {
 namespace {
@@ -69,10 +70,12 @@ bool Viewer::show(const Capability& directory, const stored::Directory& record, 
                   const stored::Entry& entry, proto::NameEntry& out) const {
   const std::optional<GrantId> grant = grant_of(directory, entry);
   const GrantId shown = grant.value_or(GrantId::ended);
-  export_entry(names_.keys(), record, directory.rights, shown, name, entry, out);
+  const bool may_have_twin = prefers_twin(record, entry);
+  const auto link = may_have_twin ? link_as_shown(names_, record.as_of(), entry) : std::nullopt;
+  export_entry(names_.keys(), record, directory.rights, shown, name, link ? *link : entry, out);
   if (is_shown_to_all_members(directory, entry))
     out.set_content(capability_of(names_.keys(), entry, kRead, GrantId{entry.grant()}).wire());
-  return grant.has_value();
+  return grant && (link || !may_have_twin);
 }
 
 }  // namespace wick::directory

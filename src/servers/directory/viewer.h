@@ -25,7 +25,7 @@ class Viewer {
 
   // For the directory's capability, and the entry in it.
   std::optional<GrantId> grant_of(const Capability& directory, const stored::Entry& entry) const;
-  // As `export_entry`. False if it lacks the grant.
+  // As `export_entry`. False if it lacks the grant, or does not know yet where a link in a cut leads.
   [[nodiscard]] bool show(const Capability& directory, const stored::Directory& record, std::string_view name,
                           const stored::Entry& entry, proto::NameEntry& out) const;
 

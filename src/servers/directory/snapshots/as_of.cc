@@ -22,8 +22,6 @@ std::optional<Record> first_record(View& view, const std::string& from, const st
   return found;
 }
 
-FrozenForm form_of(const stored::CutPoint& cut) { return static_cast<FrozenForm>(cut.salt() >> kFormShift); }
-
 // Nothing if it is younger than the cut.
 std::optional<stored::Entry> freeze(std::optional<stored::Entry> entry, const stored::CutPoint& cut) {
   if (!entry || entry->version() > cut.tick()) return std::nullopt;
@@ -99,6 +97,8 @@ bool scan_shelf(View& view, uint64_t live, std::string_view after, const EntryVi
 }
 
 }  // namespace
+
+FrozenForm form_of(const stored::CutPoint& cut) { return static_cast<FrozenForm>(cut.salt() >> kFormShift); }
 
 stored::CutState cut_state(View& view) {
   return get_record<stored::CutState>(view, key::kCutState).value_or(stored::CutState());

@@ -21,6 +21,7 @@ std::optional<stored::Cut> find_cut(View& view, const stored::CutPoint& point);
 // link leads to something live, which its reader may never have been given, so only the last has links with
 // rights.
 enum class FrozenForm : uint8_t { sealed, unsealed, unsealed_with_links };
+FrozenForm form_of(const stored::CutPoint& cut);  // Of a frozen directory's `as_of`.
 Result<stored::Directory> load_frozen(View& view, uint64_t object, FrozenForm form = FrozenForm::sealed);
 // The form that has this generation, if any has.
 Result<stored::Directory> load_frozen(View& view, uint64_t object, std::optional<uint64_t> generation);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -76,9 +77,24 @@ class Tally {
   Signal raised_;
 };
 
+// For cut_links.h, by a cut's salt and a directory.
+struct TwinAnswers {
+  using Question = std::pair<uint64_t, uint64_t>;
+  struct Answer {
+    bool has_twin = false;
+    Instant until;
+  };
+
+  explicit TwinAnswers(Loop& loop) : asking(loop) {}
+
+  std::map<Question, Answer> known;
+  std::set<Question> asked;
+  Threads asking;
+};
+
 struct CutMemory {
   explicit CutMemory(Loop& loop)
-      : pause(loop), begun(loop), dropped(loop), to_release(loop), scheduled(loop) {}
+      : pause(loop), begun(loop), dropped(loop), to_release(loop), scheduled(loop), twins(loop) {}
 
   CutPause pause;
   Gaps gaps;
@@ -86,6 +102,7 @@ struct CutMemory {
   Tally dropped;
   Tally to_release;  // A copy has been kept, or a cut dropped.
   Tally scheduled;
+  TwinAnswers twins;
 };
 
 }  // namespace wick::directory

@@ -12,12 +12,15 @@
 #include "protocol/snapshot_limits.h"
 #include "servers/common/authors.h"
 #include "servers/common/callers.h"
+#include "servers/directory/history.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/snapshots/as_of.h"
 #include "servers/directory/snapshots/cut_commands.h"
+#include "servers/directory/snapshots/cut_links.h"
 #include "servers/directory/snapshots/cutter.h"
 #include "servers/directory/snapshots/endings.h"
+#include "servers/directory/viewer.h"
 
 namespace wick::directory {
 namespace {
@@ -83,7 +86,8 @@ Result<void> SnapshotService::verify(Call& call) {
                       if (call.operation == kListEndingsCall || call.operation == kListRemovedSealCall)
                         return open_even_if_removed(view, names_, call.capability);
                       return open_directory(view, names_, call.capability,
-                                            call.operation == kRenewCall || call.operation == kGiveBackCall);
+                                            call.operation == kRenewCall || call.operation == kGiveBackCall ||
+                                                call.operation == kFindTwinCall);
                     })).generation();
   return {};
 }
@@ -231,6 +235,28 @@ Result<proto::Granted> SnapshotService::unseal(Call& call, const proto::Snapshot
     const uint64_t caller = author_of(call, request.origin()).value_or(proto::Author()).account();
     const bool had_the_rights = caller == entry.by().account() || caller == kFounderAccount;
     return unsealed_top(view, names_, call, entry.object(), had_the_rights);
+  });
+}
+
+Result<proto::Granted> SnapshotService::find_twin(Call& call, const proto::SnapshotRequest& request) {
+  WICK_TRY(check_name(request.name()));
+  stored::CutPoint cut;
+  const stored::Entry link = WICK_TRY(names_.read([&](View& view) -> Result<stored::Entry> {
+    const stored::Directory directory = WICK_TRY(load_directory(view, call.object(), call.generation));
+    const auto entry = WICK_TRY(get_entry(view, call.object(), directory, request.name()));
+    if (!directory.has_as_of() || !entry || !is_link_to_directory(*entry) ||
+        (rights_of(*entry) & kRead) == 0 || is_taken_away(author_of(call), call.capability.rights, *entry))
+      return fail(Code::denied, "that is no link in a snapshot that you can follow");
+    cut = directory.as_of();
+    return *entry;
+  }));
+  return names_.persist([&]() -> Result<proto::Granted> {
+    if (!WICK_TRY(has_twin(names_, cut, link.object())))
+      return fail(Code::not_found, "the snapshot does not have that directory");
+    const GrantId grant = WICK_TRY(grant_through(names_, call.capability.grant, link));
+    proto::Granted granted;
+    granted.set_capability(capability_of(names_.keys(), link_to_twin(link, cut), kRead, grant).wire());
+    return granted;
   });
 }
 

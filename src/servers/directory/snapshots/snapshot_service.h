@@ -27,6 +27,7 @@ class SnapshotService : public proto::DirectorySnapshotsService {
   Result<proto::NameEntry> open_shelf(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> schedule(Call& call, const proto::ScheduleRequest& request) override;
   Result<proto::Granted> unseal(Call& call, const proto::SnapshotRequest& request) override;
+  Result<proto::Granted> find_twin(Call& call, const proto::SnapshotRequest& request) override;
   Result<proto::Nothing> hold(Call& call, const proto::SnapshotHoldRequest& request) override;
   Result<proto::Changed> put_back(Call& call, const proto::PutBackRequest& request) override;
   Result<proto::RemovedSeal> list_removed_seal(Call& call, const proto::RemovedSealRequest& request) override;
