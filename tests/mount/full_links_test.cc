@@ -3,6 +3,7 @@
 
 #include "directory/name_space.h"
 #include "mount/frames.h"
+#include "mount/prefetch/path_fetcher.h"
 
 namespace wick::test {
 namespace {
@@ -98,6 +99,33 @@ TEST_P(FullLinks, LeadersStayAndNamesChangeQuickly) {
     EXPECT_LT(waits[waits.size() / 2], 80ms);
     EXPECT_GT(used, 0.8);
     EXPECT_LT(rise["file_holders_suspected_total"], rise["tiles_total"] / 20);
+  });
+}
+
+TEST_P(FullLinks, LargeFilesAreGuessedOnlyWhileTheLinksHaveRoom) {
+  run([&] {
+    Loop& loop = cluster_.loop();
+    const auto guesses = [&](const std::string& path) {
+      bool is_fetched = false;
+      cluster_.on("p0", [&](Client& client) {
+        const File file = NameSpace(client).get(path).file();
+        mount::PathFetcher(client, {}, nullptr).fetch_starts({&path, 1});
+        client.session.loop().sleep_for(100ms);
+        is_fetched =
+            !client.session.file_cache().fetcher.lacks(must(files::OpenFile::from(file)), {0, kTile});
+      });
+      return is_fetched;
+    };
+    NameSpace names(cluster_.client());
+    for (const char* path : {"/during", "/after"})
+      must(names.write(names.at(path), path + textures_.front().data.substr(0, 2 << 20)));
+    Threads readers(loop);
+    readers.spawn([&] { read_tiles(1500ms, 16); });
+    loop.sleep_for(1s);
+    EXPECT_FALSE(guesses("/during"));
+    readers.join();
+    loop.sleep_for(3s);
+    EXPECT_TRUE(guesses("/after"));
   });
 }
 

@@ -14,6 +14,9 @@ constexpr size_t kShortRead = kFanOut * sizeof(Hash);
 // The second holder is asked too once it could have answered so many times over.
 constexpr int kTimesOfTheOtherHolder = 4;
 constexpr Duration kLeastWaitForAPart = 50ms;
+// A shorter wait for each turn may be one burst's.
+constexpr Duration kWaitOfAFullLink = 10ms;
+constexpr Duration kFullLinksMemory = 2s;
 
 }  // namespace
 
@@ -208,6 +211,12 @@ Result<void> Fetcher::accept(Wanted& wanted, const Pool::Sent& sent) {
   return {};
 }
 
+void Fetcher::note_link(const Candidate& holder) {
+  const kernel::LinkQueue queue = ranges_.queue_at(holder.port);
+  if (loop_.now() < queue.until && queue.wait >= kWaitOfAFullLink)
+    links_full_until_ = loop_.now() + kFullLinksMemory;
+}
+
 Places Fetcher::places_of(const OpenFile& file) const {
   const auto found = moved_.find(file.capability.object);
   return found == moved_.end() ? file.content.places : found->second;
@@ -325,6 +334,7 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
 }
 
 Result<void> Fetcher::accept_from(const Candidate& holder, Wanted& wanted, const Pool::Sent& sent) {
+  note_link(holder);
   Result<void> accepted = accept(wanted, sent);
   if (!accepted && accepted.error().code == Code::corrupt) {
     const Instant deadline = std::min(deadline_of(wanted), loop_.now() + never_for_ever(wanted.timeout));

@@ -42,6 +42,8 @@ class Fetcher {
   // For a read of so many bytes, which the hasher must be expecting. `lane` is the holder's place in the
   // file's list, or that plus `kCopies` for a second channel.
   proto::StorageStub stub_for(const Candidate& holder, size_t lane, size_t bytes);
+  // Whether a holder has lately said that reads queue for its link. A wrong guess then delays a needed read.
+  bool are_links_full() const { return loop_.now() < links_full_until_; }
   // Null for a session that has no peers.
   Pool* pool() const { return pool_.get(); }
 
@@ -63,6 +65,7 @@ class Fetcher {
   Result<Pool::Source> from_pool(Wanted& wanted);
   Result<void> accept(Wanted& wanted, const Pool::Sent& sent);
 
+  void note_link(const Candidate& holder);
   Places places_of(const OpenFile& file) const;
   Result<std::vector<Candidate>> holders_at(const Places& places, uint64_t turn, Instant deadline);
 
@@ -79,6 +82,7 @@ class Fetcher {
   std::unordered_map<uint64_t, std::shared_ptr<std::optional<Places>>> questions_;  // Open ones, by object.
   Signal question_ended_{loop_};
   size_t bytes_on_the_way_ = 0;
+  Instant links_full_until_ = Instant::min();
   Instant last_arrival_;        // Of any chunk.
   std::unique_ptr<Pool> pool_;  // Only for a session that serves peers.
   Threads background_;

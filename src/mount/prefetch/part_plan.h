@@ -15,6 +15,9 @@ namespace wick::mount {
 
 class PartPlan {
  public:
+  // So much is fetched on trust.
+  static constexpr int64_t kFirstCredit = 4 << 20;
+
   struct Part {
     uint32_t turn = 0;
     uint64_t object = 0;
@@ -31,7 +34,9 @@ class PartPlan {
   // Whether the part is less than `lead` bytes ahead of the job.
   bool is_due(const Part& part, uint64_t lead) const;
   // Whether the parts that were fetched before have paid for this one.
-  bool affords(const Part& part) const { return !part.is_picked_out || credit_ > 0; }
+  bool affords(const Part& part, int64_t withheld = 0) const {
+    return !part.is_picked_out || credit_ > withheld;
+  }
   bool is_passed(const Part& part) const { return part.bytes_before < position_; }
   void note_fetch(const Part& part, files::Leaves leaves);
   // True if any of it was in the plan.
@@ -43,7 +48,7 @@ class PartPlan {
   uint64_t bytes_read_ = 0;
   uint64_t furthest_read_ = 0;
   uint64_t position_ = 0;  // The job's, as far as its hits show it.
-  int64_t credit_ = 4 << 20;
+  int64_t credit_ = kFirstCredit;
 };
 
 }  // namespace wick::mount

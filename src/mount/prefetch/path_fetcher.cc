@@ -21,6 +21,9 @@ constexpr uint64_t kLongestLead = 32 << 20;
 constexpr uint64_t kRefusalsForAFile = 32;
 // A sequence's guesses run ahead by three files for each that is read.
 constexpr uint64_t kCreditForAByteRead = 3;
+// While the servers' links are full, only this part of each first credit is left, so that right guesses can
+// still earn more.
+constexpr uint64_t kTrustOnFullLinks = 16;
 // Most programs have started by then, and their own reads keep the leases running.
 constexpr Duration kKeptFreshFor = 3s;
 
@@ -81,6 +84,10 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
   follow(PartPlan(std::move(parts)), large);
 }
 
+uint64_t PathFetcher::withheld(uint64_t trust) const {
+  return client_.session.file_cache().fetcher.are_links_full() ? trust - trust / kTrustOnFullLinks : 0;
+}
+
 void PathFetcher::follow(PartPlan plan, const LargeFiles& files) {
   FileCache& cache = client_.session.file_cache();
   const std::shared_ptr<void> sharers = cache.profiles_followed;
@@ -97,8 +104,11 @@ void PathFetcher::follow(PartPlan plan, const LargeFiles& files) {
     const files::OpenFile& file = files.at(part.object);
     const auto lacking = [&] { return cache.fetcher.lacking(file, part.chunk, part.unread); };
     if (lacking() == 0) continue;
-    if (!plan.affords(part)) {
-      moved_on.wait_for([&] { return plan.affords(part) || plan.is_passed(part); });
+    const auto affords = [&] {
+      return plan.affords(part, static_cast<int64_t>(withheld(PartPlan::kFirstCredit)));
+    };
+    if (!affords()) {
+      moved_on.wait_for([&] { return affords() || plan.is_passed(part); });
       if (plan.is_passed(part)) continue;
     }
     plan.note_fetch(part, lacking());
@@ -122,7 +132,7 @@ void PathFetcher::note_read(uint64_t object, files::Extent read) {
 }
 
 bool PathFetcher::affords_whole(uint64_t size) {
-  const bool affords = size <= allowance_for_whole_files_;
+  const bool affords = size + withheld(kAllowanceForWholeFiles) <= allowance_for_whole_files_;
   allowance_for_whole_files_ -=
       std::min(allowance_for_whole_files_, affords ? size : size / kRefusalsForAFile);
   return affords;
@@ -132,7 +142,8 @@ void PathFetcher::guess_starts(std::vector<File> files) {
   std::erase_if(files, [this](const File& file) {
     if (!is_large(file)) return false;
     const uint64_t bytes = std::min(file.size, files::kBytesPrefetched);
-    if (bytes > credit_for_starts_ || !unread_starts_.emplace(file.capability.object, bytes).second)
+    if (bytes + withheld(kFirstCreditForStarts) > credit_for_starts_ ||
+        !unread_starts_.emplace(file.capability.object, bytes).second)
       return true;
     credit_for_starts_ -= bytes;
     return false;

@@ -52,6 +52,11 @@ class PathFetcher {
     Signal* moved_on;
   };
 
+  static constexpr uint64_t kAllowanceForWholeFiles = 12 << 20;
+  static constexpr uint64_t kFirstCreditForStarts = 16 << 20;
+
+  // The part of a credit that was given on trust which may not be spent now.
+  uint64_t withheld(uint64_t trust) const;
   void follow(PartPlan plan, const LargeFiles& files);
   void guess_starts(std::vector<File> files);
 
@@ -59,9 +64,9 @@ class PathFetcher {
   std::vector<std::string> mounted_at_;
   ClaimedLookup claimed_;
   std::list<Following> followings_;
-  uint64_t allowance_for_whole_files_ = 12 << 20;
+  uint64_t allowance_for_whole_files_ = kAllowanceForWholeFiles;
   // The starts of large files are guessed only as far as the job reads those that were guessed before.
-  uint64_t credit_for_starts_ = 16 << 20;
+  uint64_t credit_for_starts_ = kFirstCreditForStarts;
   std::unordered_map<uint64_t, uint64_t> unread_starts_;  // Their bytes, by object.
 };
 
