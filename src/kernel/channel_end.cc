@@ -12,6 +12,7 @@ constexpr uint32_t kChunksPerSpareCopy = 16;
 constexpr uint32_t kMostSpareCopies = 48;
 // With more loss than this, two copies would both be lost too often.
 constexpr double kHeavyLoss = 0.04;
+constexpr uint64_t kMostPacketsTraced = 64;
 constexpr size_t kMostPadding = kMaxFrames / 5;
 
 uint32_t microseconds(Duration time) { return static_cast<uint32_t>(time / 1us); }
@@ -58,6 +59,7 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
   on_packet(read_timestamps(reader));
 
   std::optional<uint32_t> tracer;
+  double missing = 0;
   std::optional<uint32_t> turn_tracer;
   for (Frame frame; !reader.rest().empty() && read_frame(reader, frame);) {
     if (frame.type == FrameType::ack) {
@@ -65,17 +67,21 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
       on_ack(frame.ack);
       continue;
     }
-    if (frame.type == FrameType::tracer) tracer = frame.total;
+    if (frame.type == FrameType::tracer) {
+      tracer = frame.total;
+      missing = arrived_.share_missing_before(number, frame.index);
+    }
     if (frame.type == FrameType::turn_tracer) turn_tracer = frame.total;
     if (frame.type == FrameType::receipt || frame.type == FrameType::turn_receipt) {
       LinkTurns& turns = frame.type == FrameType::receipt ? endpoint_.link_turns() : endpoint_.intake_turns();
-      turns.on_receipt(id_, frame.total, frame.wait + endpoint_.socket().waited());
+      turns.on_receipt({id_, frame.total, frame.wait + endpoint_.socket().waited(),
+                        round_trip_.shortest_ever(), 1 - std::min(frame.index, 100U) / 100.0});
     }
     if (frame.type == FrameType::fits && outflow_) outflow_->on_fits(frame.total);
     if (frame.is_bulk()) note_chunk(frame);
     on_frame(frame);
   }
-  if (tracer) send_receipt(FrameType::receipt, *tracer);
+  if (tracer) send_receipt(FrameType::receipt, *tracer, missing);
   if (turn_tracer) {
     // The receipt follows the turn's bytes, and so meets the same queue.
     if (outflow_) outflow_->pump();
@@ -115,25 +121,30 @@ bool ChannelEnd::may_burst(LinkTurns::Sender& sender, bool has_little) {
   LinkTurns& turns = endpoint_.link_turns();
   if (!turns.admits(sender, has_little)) return false;
   add_tracer(FrameType::tracer, turns.link().before_burst(id_, now()));
+  burst_began_ = next_packet_;
   return true;
 }
 
 void ChannelEnd::note_burst(LinkTurns::Sender& sender, size_t bytes, LinkTurns::Cost cost) {
   if (bytes == 0 || !takes_turns()) return;
   sender.charge(bytes, cost);
-  add_tracer(FrameType::tracer, endpoint_.link_turns().link().on_sent(id_, &link_period_, bytes, now()));
+  // The tracer may overtake a burst that a helper thread is sending, and must then not vouch for it.
+  if (endpoint_.socket().sending()) burst_began_ = next_packet_;
+  add_tracer(FrameType::tracer, endpoint_.link_turns().link().on_sent(id_, &link_period_, bytes, now()),
+             next_packet_ - std::exchange(burst_began_, next_packet_));
 }
 
-void ChannelEnd::add_tracer(FrameType type, std::optional<uint32_t> serial) {
+void ChannelEnd::add_tracer(FrameType type, std::optional<uint32_t> serial, uint64_t packets) {
   if (!serial) return;
-  Writer out = add_frame(1 + sizeof(uint32_t));
-  write_type(out, type).number(*serial);
+  Writer out = add_frame(2 + sizeof(uint32_t));
+  write_type(out, type).number(*serial).number(static_cast<uint8_t>(std::min(packets, kMostPacketsTraced)));
 }
 
 // It leaves at once, since threads that are ready to run would otherwise pass for a queue.
-void ChannelEnd::send_receipt(FrameType type, uint32_t serial) {
-  Writer out = add_frame(1 + 2 * sizeof(uint32_t));
-  write_type(out, type).number(serial).number(microseconds(endpoint_.socket().waited()));
+void ChannelEnd::send_receipt(FrameType type, uint32_t serial, double missing) {
+  Writer out = add_frame(2 + 2 * sizeof(uint32_t));
+  write_type(out, type).number(serial).number(static_cast<uint8_t>(100 * missing));
+  out.number(microseconds(endpoint_.socket().waited()));
   flush();
 }
 

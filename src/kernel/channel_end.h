@@ -122,8 +122,8 @@ class ChannelEnd : public Flushable {
   bool may_burst(LinkTurns::Sender& sender, bool has_little);
   // After each burst of bulk. A tracer may be gathered, to follow it.
   void note_burst(LinkTurns::Sender& sender, size_t bytes, LinkTurns::Cost cost);
-  void add_tracer(FrameType type, std::optional<uint32_t> serial);
-  void send_receipt(FrameType type, uint32_t serial);
+  void add_tracer(FrameType type, std::optional<uint32_t> serial, uint64_t packets = 0);
+  void send_receipt(FrameType type, uint32_t serial, double missing = 0);
   void note_chunk(const Frame& chunk);
   void probe_size(size_t size);
   void add_ack();
@@ -144,6 +144,7 @@ class ChannelEnd : public Flushable {
   Instant last_heard_;
   RoundTrip round_trip_;
   uint64_t next_packet_ = 1;
+  uint64_t burst_began_ = 1;  // With this packet.
   uint64_t packets_heard_ = 0;
   uint64_t next_probe_ = kFirstProbe;
   uint64_t next_probe_heard_ = kFirstProbe;

@@ -54,6 +54,7 @@ class RoundTrip {
     estimate_.add(sample);
     // The shortest creeps up, in case the path has got longer.
     shortest_ = samples_ == 0 ? sample : std::min(sample, shortest_ + shortest_ / 64 + 1us);
+    shortest_ever_ = samples_ == 0 ? sample : std::min(sample, shortest_ever_);
     samples_ = std::min(samples_ + 1, kEnoughSamples);
     sampled_at_ = now;
     lasting_ = std::min(sample, std::exchange(last_, sample));
@@ -82,6 +83,7 @@ class RoundTrip {
     guess_ = std::min(round_trip * 5 / 4 + kLeastMargin + kKeyExchange, kMostGuessed);
   }
   Duration shortest() const { return shortest_; }
+  Duration shortest_ever() const { return shortest_ever_; }
   // A few samples may all be from a burst.
   Duration surely_needed() const {
     return samples_ < kEnoughSamples ? std::min(shortest_, kMostGuessed) : shortest_;
@@ -105,6 +107,7 @@ class RoundTrip {
   Duration guess_ = kMostGuessed;
   Estimate estimate_;
   Duration shortest_{};
+  Duration shortest_ever_{};
   Duration last_{};
   Duration lasting_{};
   int samples_ = 0;

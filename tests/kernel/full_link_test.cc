@@ -296,6 +296,21 @@ TEST_P(FullLink, NearReadersOfASlowLinkDoToo) {
                        0.8, 10ms);
 }
 
+// They are too few for a crowd, and the queue holds seconds of what the link carries.
+TEST_P(FullLink, AFewReadersKeepADeepQueueShort) {
+  const Figures figures =
+      measure({.readers = 6, .threads = 16, .uplink = {6'000'000, 10'000}, .delay = 50us, .mtu = 1500});
+  expect_full_and_fair(figures, 0.8, 20ms);
+  EXPECT_EQ(figures.drops, 0);
+}
+
+TEST_P(FullLink, AQueueThatDropsBurstsButNoTracersSeldomOverflows) {
+  const Figures figures = measure(
+      {.readers = 20, .threads = 16, .uplink = {6'000'000, 10'000, {}, 48'000}, .delay = 50us, .mtu = 1500});
+  expect_full_and_fair(figures, 0.8, 20ms);
+  EXPECT_LT(figures.drops, 2);
+}
+
 TEST_P(FullLink, AnAwaitedReadWaitsForNoGuessNotEvenItsOwn) {
   Duration slowest{};
   measure({.readers = 100, .are_awaited = false}, [&](const sim::Machine& server) {

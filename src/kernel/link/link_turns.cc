@@ -66,8 +66,8 @@ void LinkTurns::defer(Sender& sender) {
   if (!soon_.running()) soon_.start(loop_.now());
 }
 
-void LinkTurns::on_receipt(ChannelId channel, uint32_t serial, Duration waited) {
-  link_->on_receipt(channel, serial, waited, loop_.now());
+void LinkTurns::on_receipt(const Receipt& receipt) {
+  link_->on_receipt(receipt, loop_.now());
   if (!soon_.running()) soon_.start_when_idle();
 }
 

@@ -51,7 +51,7 @@ class LinkTurns {
   bool is_retrying(const Sender& sender) const { return retrying_ == &sender; }
   // It is told to retry in a later turn of the loop.
   void defer(Sender& sender);
-  void on_receipt(ChannelId channel, uint32_t serial, Duration waited);
+  void on_receipt(const Receipt& receipt);
 
  private:
   void add(Sender& sender);

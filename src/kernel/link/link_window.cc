@@ -9,6 +9,19 @@ namespace wick::kernel {
 namespace {
 
 constexpr Duration kQueueAllowance = 1500us;
+// A loose window aims at three of the path's round trips and this. A receipt is late after two and half of
+// this, which is more than any channel's own window aims at.
+constexpr Duration kLooseAllowance = 20ms;
+constexpr int64_t kSmallestLoose = 2 * kMaxBurstBytes;
+// A loose window knows no path's own loss, which is never as much as this.
+constexpr double kLeastOfASoundBurst = 2.0 / 3;
+// Channels' own windows have had this long to end a queue.
+constexpr Duration kLastingTrouble = 300ms;
+constexpr Duration kTroubleForgotten = 1s;
+constexpr int kSignsThatOneOutweighs = 2;
+constexpr int kMostSigns = 6;
+// A queue that is this much too long is no stall of the moment.
+constexpr Duration kPlainQueue = 40ms;
 constexpr int64_t kSmallestWindow = 16 << 10;
 // Tracers in a window: while the link is full, and while they only watch for that.
 constexpr int64_t kTracersWhenFull = 16;
@@ -20,7 +33,7 @@ constexpr size_t kLeastSamples = 4;
 constexpr size_t kMostSamples = 64;
 constexpr unsigned kTracersInDrain = 8;
 // A drain costs about half a round trip of the link's time.
-constexpr int kRoundsBetweenDrains = 64;
+constexpr int kRoundsBetweenDrains = 192;
 constexpr int kRoundsBeforeSecondOpinion = 3;
 // If shrinking for so many rounds has not ended the delay, the path may have got longer.
 constexpr unsigned kMostSlowRounds = 6;
@@ -28,10 +41,12 @@ constexpr double kDrainsRemembered = 6;
 // Loss is judged for so many tracers at once, when so many later ones have been sent and the last is back.
 constexpr uint32_t kJudgedTogether = 48;
 constexpr uint32_t kStragglers = 32;
-// At a loss of 30% each way, about this share of tracers brings no receipt.
-constexpr double kMostOwnLoss = 0.55;
+// At a loss of 30% each way, no receipt vouches for about this share of the traced bursts.
+constexpr double kMostOwnLoss = 0.68;
+constexpr double kLossThatADrainMisses = 0.06;
 constexpr double kFirstCeilingStep = 1.0 / 256;
 constexpr Duration kPaceSlack = 100us;
+constexpr double kMostWindowsAwaited = 4;
 constexpr Duration kLongestTryGap = 100ms;
 
 int64_t scaled(int64_t bytes, double factor) {
@@ -41,6 +56,40 @@ int64_t scaled(int64_t bytes, double factor) {
 double ratio(Duration part, Duration whole) { return std::chrono::duration<double>(part) / whole; }
 
 }  // namespace
+
+// The drain begins at once, so that the queue which others have left is not taken for distance.
+void LinkWindow::tighten() {
+  if (std::exchange(is_tight_, true)) return;
+  window_ = std::min(window_, limit_);
+  samples_.clear();
+  round_ends_at_ = sent_;
+  round_began_with_ = newest_returned_;
+  judged_ = next_serial_;
+  begin_drain();
+  if (!empty_round_trips_) limit_ = std::min(window_ / 2, kFirstDrain);
+}
+
+void LinkWindow::loosen() {
+  if (!std::exchange(is_tight_, false)) return;
+  drain_ = Drain::over;
+  drain_samples_.clear();
+  trouble_.reset();
+  held_in_round_ = held_in_last_round_ = false;
+  const double slack = ratio(3 * empty_round_trip_ + kLooseAllowance, empty_round_trip_ + kQueueAllowance);
+  limit_ = std::min(scaled(window_, slack), kLargestWindow);
+}
+
+void LinkWindow::on_full(int64_t bytes, Duration time, Duration path) {
+  if (!empty_round_trips_) empty_round_trip_ = path;
+  window_ = std::clamp(scaled(bytes, std::min(1.0, ratio(path + kQueueAllowance, time))), kSmallestWindow,
+                       std::max(window_, kSmallestWindow));
+  aims_ = {};
+  tighten();
+}
+
+void LinkWindow::age() {
+  if (sent_ - std::exchange(aged_at_, sent_) < limit_ && !is_tight_) limit_ = std::min(limit_, kFirstLoose);
+}
 
 int64_t LinkWindow::room(Instant now) const {
   if (now < paced_until_) return 0;
@@ -52,7 +101,10 @@ Instant LinkWindow::next_room() const {
 }
 
 Instant LinkWindow::next_try() const {
-  const Duration first = round_trip_ + kQueueAllowance;
+  // On a slow link, one burst can be several windows.
+  const double windows =
+      is_tight_ ? std::clamp(static_cast<double>(load()) / window_, 1.0, kMostWindowsAwaited) : 1;
+  const Duration first = std::chrono::duration_cast<Duration>(round_trip_ * windows) + kQueueAllowance;
   return last_progress_ + doubled(first, tries_ / 2, std::max(first, kLongestTryGap));
 }
 
@@ -72,9 +124,9 @@ std::optional<uint32_t> LinkWindow::on_sent(ChannelId channel, size_t bytes, Ins
   const bool had_room = load() < limit_;
   if (had_room) last_progress_ = now;
   sent_ += static_cast<int64_t>(bytes);
-  if (ceiling_ < kLargestWindow && ceiling_ < 2 * window_)
+  if (is_tight_ && ceiling_ < kLargestWindow && ceiling_ < 2 * window_)
     paced_until_ = std::max(paced_until_, now - kPaceSlack) + time_for(static_cast<int64_t>(bytes)) * 7 / 8;
-  const bool is_full = held_in_round_ || held_in_last_round_;
+  const bool is_full = is_tight_ && (held_in_round_ || held_in_last_round_);
   const int64_t gap = std::min(limit_ / kTracersOtherwise,
                                is_full ? std::max(limit_ / kTracersWhenFull, kWorthATracer) : limit_);
   if (sent_ - traced_ < gap) return std::nullopt;
@@ -92,11 +144,13 @@ uint32_t LinkWindow::trace(ChannelId channel, bool is_of_drain, Instant now) {
   return next_serial_++;
 }
 
-void LinkWindow::on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now) {
+void LinkWindow::on_receipt(const Receipt& receipt, Instant now) {
+  const auto& [channel, serial, waited, path, arrived] = receipt;
   if (tracers_.empty() || next_serial_ - 1 - serial >= kRemembered) return;
   Tracer& returned = tracer(serial);
   if (returned.channel != channel || std::exchange(returned.has_returned, true)) return;
-  const Sample sample{std::max<Duration>(now - returned.sent_at - waited, 1us), returned.load};
+  const Sample sample{std::max<Duration>(now - returned.sent_at - waited, 1us), returned.load, arrived};
+  returned.arrived = arrived;
   if (returned.is_of_drain && drain_ != Drain::over && drain_samples_.size() < kTracersInDrain)
     drain_samples_.push_back(sample);
   if (samples_.size() < kMostSamples) samples_.push_back(sample);
@@ -106,10 +160,36 @@ void LinkWindow::on_receipt(ChannelId channel, uint32_t serial, Duration waited,
   last_progress_ = now;
   tries_ = 0;
   newest_returned_ = serial;
+  if (!is_tight_) return watch(sample, left, path, now);
   judge_loss(serial);
   if (confirmed_ > round_ends_at_ && samples_.size() >= kLeastSamples) end_round();
   // A rise is spread over the round, since all of it at once would be a burst.
   limit_ = std::min(window_, limit_ + (drain_ == Drain::sending ? 0 : left));
+}
+
+void LinkWindow::watch(const Sample& sample, int64_t left, Duration path, Instant now) {
+  round_trip_ = sample.round_trip;
+  const Duration took = std::max<Duration>(now - std::exchange(watched_at_, now), 1us);
+  if (took > kTroubleForgotten) trouble_.reset();
+  if (sample.round_trip < 2 * path + kLooseAllowance / 2 && sample.arrived > kLeastOfASoundBurst) {
+    if (trouble_ && (trouble_->signs -= kSignsThatOneOutweighs) <= 0) trouble_.reset();
+    if (!trouble_) limit_ = std::clamp(2 * sample.load, limit_, kLargestWindow);
+    return;
+  }
+  if (!trouble_) return void(trouble_ = {.since = now, .path = path});
+  // A channel that opened during the queue takes it for distance.
+  trouble_->path = std::min(trouble_->path, path);
+  trouble_->signs = std::min(trouble_->signs + 1, kMostSigns);
+  const int64_t carried = scaled(left, sample.arrived);
+  if (now > trouble_->since + kLastingTrouble) return on_full(carried, took, trouble_->path);
+  limit_ = std::min(
+      limit_, std::max(scaled(carried, ratio(3 * trouble_->path + kLooseAllowance, took)), kSmallestLoose));
+}
+
+double LinkWindow::sum_arrived(const std::vector<Sample>& samples) {
+  double sum = 0;
+  for (const Sample& sample : samples) sum += sample.arrived;
+  return sum;
 }
 
 LinkWindow::Sample LinkWindow::lower_quartile(std::vector<Sample>& samples) {
@@ -118,11 +198,11 @@ LinkWindow::Sample LinkWindow::lower_quartile(std::vector<Sample>& samples) {
 }
 
 void LinkWindow::end_round() {
-  const auto [latest, load] = lower_quartile(samples_);
+  const auto [latest, load, arrived] = lower_quartile(samples_);
   round_trip_ = latest;
   const Duration target = empty_round_trip_ * 9 / 8 + kQueueAllowance;
   const uint32_t traced = newest_returned_ - std::exchange(round_began_with_, newest_returned_);
-  returned_share_ += (std::min(1.0, static_cast<double>(samples_.size()) / traced) - returned_share_) / 2;
+  returned_share_ += (std::min(1.0, sum_arrived(samples_) / traced) - returned_share_) / 2;
   if (drain_ == Drain::awaited && round_ends_at_ >= drained_at_) end_drain();
   if (drain_ == Drain::over) {
     // What a full queue has dropped met no delay, but was not carried either.
@@ -133,6 +213,7 @@ void LinkWindow::end_round() {
     } else {
       aim = std::min(aim, window_);
     }
+    if (latest > 2 * target + kPlainQueue) aims_ = {};
     aims_[rounds_++ % aims_.size()] = aim;
     const int64_t best = std::ranges::max(aims_);
     slow_rounds_ = best < window_ && latest > target * 5 / 4 ? slow_rounds_ + 1 : 0;
@@ -156,7 +237,7 @@ void LinkWindow::begin_drain() {
 void LinkWindow::end_drain() {
   drain_ = Drain::over;
   drains_ = std::min(drains_ + 1, kDrainsRemembered);
-  own_loss_ += (1 - static_cast<double>(drain_samples_.size()) / kTracersInDrain - own_loss_) / drains_;
+  own_loss_ += (1 - sum_arrived(drain_samples_) / kTracersInDrain - own_loss_) / drains_;
   own_loss_ = std::min(own_loss_, kMostOwnLoss);
   rounds_until_drain_ = kRoundsBeforeSecondOpinion;
   if (drain_samples_.empty()) return;
@@ -168,7 +249,7 @@ void LinkWindow::end_drain() {
   const std::array before = empty_round_trips_.value_or(std::array{measured, measured, measured});
   std::array latest = empty_round_trips_.emplace(std::array{measured, before[0], before[1]});
   std::ranges::sort(latest);
-  empty_round_trip_ = latest[1];
+  empty_round_trip_ = std::min(latest[1], measured);
 }
 
 void LinkWindow::judge_loss(uint32_t returned) {
@@ -177,11 +258,12 @@ void LinkWindow::judge_loss(uint32_t returned) {
   double loss = 0;
   int64_t load = 0;
   for (uint32_t count = 0; count < kJudgedTogether; ++count, ++judged_) {
-    loss += tracer(judged_).has_returned ? 0 : 1.0 / kJudgedTogether;
+    loss += (1 - tracer(judged_).arrived) / kJudgedTogether;
     load = std::max(load, tracer(judged_).load);
   }
   // Both figures are from small samples.
-  const double by_chance = own_loss_ + 0.05 + 4 * std::sqrt(own_loss_ * (1 - own_loss_) / kJudgedTogether);
+  const double own = std::max(own_loss_, kLossThatADrainMisses / std::max(drains_, 1.0));
+  const double by_chance = own + 0.05 + 4 * std::sqrt(own * (1 - own) / kJudgedTogether);
   if (loss <= by_chance) {
     ceiling_step_ = std::min(2 * ceiling_step_, 1.0);
     ceiling_ = std::min(scaled(ceiling_, 1 + ceiling_step_), kLargestWindow);
@@ -192,7 +274,10 @@ void LinkWindow::judge_loss(uint32_t returned) {
   window_ = ceiling_ = std::max(scaled(std::min(window_, load), factor), kSmallestWindow);
   judged_ = next_serial_;
   // If the last cut did not help, the path's own loss may have risen.
-  if (std::exchange(ceiling_step_, kFirstCeilingStep) == kFirstCeilingStep) rounds_until_drain_ = 0;
+  if (std::exchange(ceiling_step_, kFirstCeilingStep) == kFirstCeilingStep) {
+    rounds_until_drain_ = 0;
+    drains_ = std::min(drains_, 1.0);
+  }
 }
 
 }  // namespace wick::kernel

@@ -9,6 +9,9 @@
 // A round trip is the lower quartile of a round's, since the machine's own queue delays every tracer. The
 // empty link's is measured in *drains*, which send half of what it can carry. Those also show the path's own
 // loss, and more loss than that means a queue that is too short to show as delay.
+//
+// That is the *tight* window. While the link has room, a *loose* one only bounds what a sudden load can put
+// in the queue: twice what the link has lately carried without delay. Lasting delay or loss makes it tight.
 #pragma once
 
 #include <array>
@@ -20,8 +23,27 @@
 
 namespace wick::kernel {
 
+struct Receipt {
+  ChannelId channel = 0;
+  uint32_t serial = 0;
+  Duration waited{};   // How long the tracer lay in its receiver's socket, and the receipt in ours.
+  Duration path{};     // The shortest round trip that the channel has ever had.
+  double arrived = 1;  // The share of the burst that the tracer followed.
+};
+
 class LinkWindow {
  public:
+  // The tight window starts from so many bytes, until it has measured the link.
+  explicit LinkWindow(int64_t first) : window_(first) {}
+
+  bool is_tight() const { return is_tight_; }
+  void tighten();
+  // The link is full, and has carried `bytes` in `time`. `path` is its round trip when it is empty.
+  void on_full(int64_t bytes, Duration time, Duration path);
+  void loosen();
+  // For a few times a second. A loose window that is hardly used forgets what the link carried before.
+  void age();
+
   // The bytes that may be sent now, which can be fewer than none.
   int64_t room(Instant now) const;
   Duration round_trip() const { return round_trip_; }
@@ -29,6 +51,8 @@ class LinkWindow {
   int64_t limit() const { return limit_; }
   // Whether the load is less than half a window too much.
   bool has_headroom() const { return load() < window_ * 3 / 2; }
+  // No receipt has come for the last tries, so the next should be small.
+  bool is_stalled() const { return tries_ > 1; }
   // When there will be room, even if no receipt comes.
   Instant next_room() const;
   // How long the link takes over so many bytes while it is full.
@@ -39,12 +63,12 @@ class LinkWindow {
   // Each gives the serial of a tracer, if one should go before the next burst, or after this one.
   std::optional<uint32_t> before_burst(ChannelId channel, Instant now);
   std::optional<uint32_t> on_sent(ChannelId channel, size_t bytes, Instant now);
-  // `waited` is how long the tracer lay in its receiver's socket, and the receipt in ours.
-  void on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now);
+  void on_receipt(const Receipt& receipt, Instant now);
 
  private:
-  static constexpr int64_t kFirstWindow = 512 << 10;
   static constexpr int64_t kFirstDrain = 64 << 10;
+  // A whole opening goes at once.
+  static constexpr int64_t kFirstLoose = kLargestOpening + kMaxBurstBytes;
   static constexpr int64_t kLargestWindow = 32 << 20;
   static constexpr uint32_t kRemembered = 256;
 
@@ -55,10 +79,18 @@ class LinkWindow {
     Instant sent_at;
     bool is_of_drain = false;
     bool has_returned = false;
+    double arrived = 0;  // As its receipt says.
   };
   struct Sample {
     Duration round_trip;
     int64_t load = 0;
+    double arrived = 1;
+  };
+  // While the window is loose, most receipts have been late or have told of heavy loss.
+  struct Trouble {
+    Instant since;
+    Duration path;
+    int signs = 1;
   };
   enum class Drain : uint8_t { over, sending, awaited };
 
@@ -68,13 +100,20 @@ class LinkWindow {
   Instant next_try() const;
   uint32_t trace(ChannelId channel, bool is_of_drain, Instant now);
   static Sample lower_quartile(std::vector<Sample>& samples);
+  static double sum_arrived(const std::vector<Sample>& samples);
+  void watch(const Sample& sample, int64_t left, Duration path, Instant now);
   void end_round();
   void begin_drain();
   void end_drain();
   void judge_loss(uint32_t returned);
 
-  int64_t window_ = kFirstWindow;
-  int64_t limit_ = kFirstDrain;  // It is the window, except in a drain and while catching up with a rise.
+  bool is_tight_ = false;
+  int64_t window_;  // The tight one.
+  // While tight, it is the window, except in a drain and while catching up with a rise.
+  int64_t limit_ = kFirstLoose;
+  std::optional<Trouble> trouble_;
+  Instant watched_at_;
+  int64_t aged_at_ = 0;  // The bytes that had been sent by then.
   int64_t sent_ = 0;
   int64_t confirmed_ = 0;
   int64_t traced_ = 0;
@@ -97,7 +136,7 @@ class LinkWindow {
   size_t rounds_ = 0;
   unsigned slow_rounds_ = 0;  // In a row.
 
-  Drain drain_ = Drain::sending;
+  Drain drain_ = Drain::over;
   unsigned drain_tracers_ = 0;
   int64_t drained_at_ = 0;
   std::vector<Sample> drain_samples_;

@@ -10,14 +10,24 @@ constexpr size_t kCrowd = 16;
 constexpr int64_t kMostExpected = 2 * kLargestOpening;
 // Senders that were set free while this many still wait would fill the way in again.
 constexpr size_t kLeastWaitingToComeIn = 3;
+// The way out starts small, since a first window that overflowed a short queue would pass for the path's own
+// loss. That of the way in also sizes the openings.
+constexpr int64_t kFirstWindowOut = 32 << 10;
+constexpr int64_t kFirstWindowIn = 512 << 10;
 constexpr Duration kPeriod = 200ms;
+constexpr Duration kLull = 1s;
 constexpr int64_t kTurnsInWindow = 16;
 // If the room is another loop's, this one looks again after so long.
 constexpr Duration kPauseForOthers = 500us;
 
 }  // namespace
 
-SharedLink::SharedLink(Way way) : least_waiting_(way == Way::out ? kCrowd : kLeastWaitingToComeIn) {}
+SharedLink::SharedLink(Way way) : way_(way), window_(way == Way::out ? kFirstWindowOut : kFirstWindowIn) {}
+
+// A lone channel's own window bounds it as well. Senders that are free to come in take no turns.
+bool SharedLink::is_bounded() const {
+  return window_.is_tight() || (way_ == Way::out && std::max(channels_, channels_before_) > 1);
+}
 
 size_t SharedLink::join(std::function<void()> call) {
   const std::scoped_lock lock(mutex_);
@@ -35,12 +45,13 @@ SharedLink::Turn SharedLink::ask_for_turn(size_t seat, Tag first, Tag second, In
   Seat& own = seats_[seat];
   own.first = first;
   const bool was_called = std::exchange(own.is_called, false);
-  if (first == kNobody || (in_crowd_ && !was_called)) {
+  if (first == kNobody || (is_bounded() && !was_called)) {
     const bool is_due = reaches(own, now);
     if (first == kNobody) return {};
     if (!is_due) {
       window_.on_held();
-      turn_size_ = std::clamp<size_t>(window_.limit() / kTurnsInWindow, 1, kMaxBurstBytes);
+      last_held_ = now;
+      size_turns();
       const Instant next = window_.next_room();
       return {.ask_again_at = next > now ? next : now + kPauseForOthers};
     }
@@ -48,6 +59,11 @@ SharedLink::Turn SharedLink::ask_for_turn(size_t seat, Tag first, Tag second, In
   tag_in_service_ = std::max(tag_in_service(), std::ranges::min_element(seats_, {}, &Seat::first)->first);
   own.first = second;
   return {.is_given = true};
+}
+
+void SharedLink::size_turns() {
+  turn_size_ =
+      window_.is_stalled() ? 1 : std::clamp<size_t>(window_.limit() / kTurnsInWindow, 1, kMaxBurstBytes);
 }
 
 // A loop that has been called is passed over until it comes, so one that has lost its core holds nobody up.
@@ -67,14 +83,14 @@ bool SharedLink::reaches(const Seat& own, Instant now) {
 
 bool SharedLink::has_headroom() {
   const std::scoped_lock lock(mutex_);
-  return !in_crowd_ || window_.has_headroom();
+  return !window_.is_tight() || window_.has_headroom();
 }
 
 Duration SharedLink::wait() {
   const int64_t waiting = waiting_.load(std::memory_order_relaxed);
   if (waiting == 0) return {};
   const std::scoped_lock lock(mutex_);
-  return in_crowd_ ? window_.time_for(waiting * usual_burst_) : 0ns;
+  return is_bounded() ? window_.time_for(waiting * usual_burst_) : 0ns;
 }
 
 Duration SharedLink::round_trip() {
@@ -84,9 +100,14 @@ Duration SharedLink::round_trip() {
 
 void SharedLink::count_channel(uint32_t* period, Instant now) {
   if (now >= period_ends_) {
-    const bool was_busy = channels_ >= kCrowd && now < period_ends_ + kPeriod;
+    channels_before_ = now < period_ends_ + kLull ? channels_ : 0;
     const auto waiting = static_cast<size_t>(waiting_.load(std::memory_order_relaxed));
-    in_crowd_ = was_busy || (in_crowd_ && waiting >= least_waiting_);
+    const bool is_lull = now > last_held_ + kLull;
+    if (channels_before_ < kCrowd && (way_ == Way::out ? is_lull : waiting < kLeastWaitingToComeIn))
+      window_.loosen();
+    window_.age();
+    // Nothing was sent in the periods between.
+    if (now > period_ends_ + kPeriod) window_.age();
     if (waiting == 0) turn_size_ = kMaxBurstBytes;
     channels_ = 0;
     expected_ = 0;
@@ -94,20 +115,20 @@ void SharedLink::count_channel(uint32_t* period, Instant now) {
     period_ends_ = now + kPeriod;
   }
   if (period != nullptr && std::exchange(*period, period_) != period_ && ++channels_ >= kCrowd)
-    in_crowd_ = true;
+    window_.tighten();
 }
 
 bool SharedLink::is_crowded(uint32_t* period, Instant now) {
   const std::scoped_lock lock(mutex_);
   count_channel(period, now);
-  return in_crowd_;
+  return window_.is_tight();
 }
 
 void SharedLink::expect(int64_t bytes, Instant now) {
   const std::scoped_lock lock(mutex_);
   count_channel(nullptr, now);
   expected_ += bytes;
-  if (expected_ > kMostExpected) in_crowd_ = true;
+  if (expected_ > kMostExpected) window_.tighten();
 }
 
 void SharedLink::on_arrived(int64_t bytes) {
@@ -126,19 +147,23 @@ size_t SharedLink::opening() {
 
 std::optional<uint32_t> SharedLink::before_burst(ChannelId channel, Instant now) {
   const std::scoped_lock lock(mutex_);
-  return in_crowd_ ? window_.before_burst(channel, now) : std::nullopt;
+  return is_bounded() ? window_.before_burst(channel, now) : std::nullopt;
 }
 
 std::optional<uint32_t> SharedLink::on_sent(ChannelId channel, uint32_t* period, size_t bytes, Instant now) {
   const std::scoped_lock lock(mutex_);
   count_channel(period, now);
   usual_burst_ += (static_cast<int64_t>(bytes) - usual_burst_) / 16;
-  return in_crowd_ ? window_.on_sent(channel, bytes, now) : std::nullopt;
+  return is_bounded() ? window_.on_sent(channel, bytes, now) : std::nullopt;
 }
 
-void SharedLink::on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now) {
+void SharedLink::on_receipt(const Receipt& receipt, Instant now) {
   const std::scoped_lock lock(mutex_);
-  window_.on_receipt(channel, serial, waited, now);
+  const bool was_stalled = window_.is_stalled();
+  const bool was_tight = window_.is_tight();
+  window_.on_receipt(receipt, now);
+  if (window_.is_tight() && !was_tight) last_held_ = now;
+  if (was_stalled) size_turns();
 }
 
 }  // namespace wick::kernel

@@ -60,7 +60,7 @@ class SharedLink {
   // As in `LinkWindow`.
   std::optional<uint32_t> before_burst(ChannelId channel, Instant now);
   std::optional<uint32_t> on_sent(ChannelId channel, uint32_t* period, size_t bytes, Instant now);
-  void on_receipt(ChannelId channel, uint32_t serial, Duration waited, Instant now);
+  void on_receipt(const Receipt& receipt, Instant now);
 
  private:
   static constexpr Tag kMostSaved = 512 << 10;
@@ -75,7 +75,10 @@ class SharedLink {
   bool reaches(const Seat& own, Instant now);
   void count_channel(uint32_t* period, Instant now);
 
-  const size_t least_waiting_;  // While so many wait, a crowd goes on.
+  bool is_bounded() const;
+  void size_turns();
+
+  const Way way_;
   std::atomic<Tag> tag_in_service_ = kMostSaved;
   std::atomic<size_t> turn_size_ = kMaxBurstBytes;
   std::atomic<int64_t> waiting_ = 0;
@@ -85,11 +88,12 @@ class SharedLink {
   std::vector<Seat> seats_;
   LinkWindow window_;
   int64_t usual_burst_ = 0;
-  // The window applies only in a *crowd*: while many channels have sent in this period, or did in the last.
-  bool in_crowd_ = false;
+  // The window is tight from when many channels send in one period, until nobody has waited for a while.
+  Instant last_held_;
   uint32_t period_ = 1;
   Instant period_ends_;
   size_t channels_ = 0;
+  size_t channels_before_ = 0;  // In the last period.
   int64_t expected_ = 0;
 };
 

@@ -10,6 +10,9 @@ namespace {
 // This bounds the loop's work for one packet. A reader's pace keeps it well below.
 constexpr size_t kMostAskedInPacket = 1 << 20;
 constexpr size_t kMostProbes = 4;
+// On a slow link a whole answer would be the whole window, and overflow a short queue.
+constexpr size_t kTurnsInLongestAnswer = 4;
+constexpr size_t kLeastPart = 8 << 10;
 // Less room than this in a packet is not worth a cell.
 constexpr size_t kLeastRoom = kCellHeaderSize + 64;
 
@@ -106,12 +109,17 @@ void RangeAnswerer::serve(Line& line) {
 
 size_t RangeAnswerer::take_turn(Line& line, bool has_waited) {
   const size_t turn_size = channel_.endpoint().link_turns().link().turn_size();
+  const size_t most = std::max(kTurnsInLongestAnswer * turn_size, kLeastPart);
   for (size_t ready = 0; ready < turn_size && !line.serials.empty();) {
     const auto open = open_.find(line.serials.extract(line.serials.begin()).value());
     auto& [ask, bytes] = open->second;
     if (bytes) channel_.on_outflow_resized(-static_cast<int64_t>(bytes->size()));
     std::optional<Result<RangeBytes>> found = bytes ? *std::move(bytes) : find_(ask);
     if (!found) continue;
+    if (*found && (*found)->size() == ask.query.span.size() && ask.query.span.size() > most) {
+      ready += answer_in_part(line, open->second, **found, most);
+      break;
+    }
     ready += answer(ask, *std::move(found));
     open_.erase(open);
   }
@@ -144,6 +152,20 @@ size_t RangeAnswerer::answer(const Ask& ask, Result<RangeBytes> bytes) {
   ready_.push_back({ask, *std::move(bytes), ask.query.span.begin});
   owes_settled_ |= (ask.flags & Ask::kLossy) != 0;
   return ask.query.span.size();
+}
+
+// The rest waits for the next turn. Parity is only of whole answers.
+size_t RangeAnswerer::answer_in_part(Line& line, OpenAsk& open, const RangeBytes& bytes, size_t size) {
+  const size_t of_head = std::min(size, bytes.head.size());
+  const size_t of_bulk = size - of_head;
+  open.ask.flags &= ~Ask::kWithParity;
+  ready_.push_back(
+      {open.ask, {bytes.head.slice(0, of_head), bytes.bulk.slice(0, of_bulk)}, open.ask.query.span.begin});
+  open.ask.query.span.begin += size;
+  open.bytes = RangeBytes{bytes.head.slice(of_head), bytes.bulk.slice(of_bulk)};
+  channel_.on_outflow_resized(static_cast<int64_t>(open.bytes->size()));
+  line.serials.insert(open.ask.serial);
+  return size;
 }
 
 size_t RangeAnswerer::send_probes() {

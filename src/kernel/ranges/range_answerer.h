@@ -34,7 +34,7 @@ class RangeAnswerer final : public Flushable {
 
   struct OpenAsk {
     Ask ask;
-    std::optional<RangeBytes> bytes;  // From a handler.
+    std::optional<RangeBytes> bytes;  // From a handler, or what is left after a turn.
   };
   // Awaited reads and guesses take their turns apart, so that neither waits for the other's.
   struct Line {
@@ -51,9 +51,10 @@ class RangeAnswerer final : public Flushable {
   bool affords(size_t bytes);
   void flush() override;
   void serve(Line& line);
-  // Each of these four gives the bytes that it has added or sent.
+  // Each of these five gives the bytes that it has added or sent.
   size_t take_turn(Line& line, bool has_waited);
   size_t answer(const Ask& ask, Result<RangeBytes> bytes);
+  size_t answer_in_part(Line& line, OpenAsk& open, const RangeBytes& bytes, size_t size);
   size_t send_cells(std::optional<Duration> wait);
   size_t send_probes();
   // How long its asks wait for their next turn.

@@ -42,6 +42,14 @@ class ReplayWindow {
     return missing == 0 ? 0 : missing / (64.0 * static_cast<double>(words));
   }
 
+  // The share of the `count` packets before `packet` that have not arrived.
+  double share_missing_before(uint64_t packet, uint64_t count) const {
+    count = std::min(count, std::max<uint64_t>(packet, 1) - 1);
+    int missing = 0;
+    for (uint64_t age = 1; age <= count; ++age) missing += is_new(packet - age) ? 1 : 0;
+    return missing == 0 ? 0 : missing / static_cast<double>(count);
+  }
+
   Ack ack() const {
     Ack ack{newest_};
     for (size_t age = 0; age < Ack::kWords; ++age) {

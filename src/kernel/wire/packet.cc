@@ -83,13 +83,17 @@ bool read_fields(Reader& reader, Frame& frame) {
       frame.wait = reader.number<uint32_t>() * 1us;
       return true;
     case FrameType::free:
+      frame.total = reader.number<uint32_t>();
+      return true;
     case FrameType::tracer:
     case FrameType::turn_tracer:
       frame.total = reader.number<uint32_t>();
+      frame.index = reader.number<uint8_t>();
       return true;
     case FrameType::receipt:
     case FrameType::turn_receipt:
       frame.total = reader.number<uint32_t>();
+      frame.index = reader.number<uint8_t>();
       [[fallthrough]];
     case FrameType::queued:
       frame.wait = reader.number<uint32_t>() * 1us;

@@ -158,7 +158,9 @@ struct Frame {
   // Tracers and receipts: the serial. `free`: the opening.
   uint32_t total = 0;
   uint32_t offset = 0;  // For parity, that of the second cell.
-  uint32_t index = 0;   // Of parity: its row times the number of stripes, plus its stripe.
+  // Of parity: its row times the number of stripes, plus its stripe. Of a tracer: the packets of the burst
+  // that it follows. Of a receipt: the percentage of those that were missing.
+  uint32_t index = 0;
   uint64_t stamp = 0;
   uint64_t granted = 0;   // In `want`: the last position that the client has been given.
   uint64_t position = 0;  // `want`: the one that it asks for. `turn`: the one that it is given.

@@ -104,19 +104,23 @@ std::optional<Duration> NetworkCard::wait_for_uplink(uint64_t size) {
   if (found == wires_.conditions.uplinks.end()) return 0ns;
   const Instant now = loop_.now();
   while (!departures_.empty() && departures_.front() <= now) departures_.pop_front();
-  if (departures_.size() >= found->second.queue_packets) {
+  const Uplink& uplink = found->second;
+  const Duration queued = departures_.empty() ? 0ns : departures_.back() - now;
+  if (departures_.size() >= uplink.queue_packets ||
+      queued + time_to_carry(size, uplink.bytes_per_second) >
+          time_to_carry(uplink.queue_bytes, uplink.bytes_per_second)) {
     ++loop_.counter("uplink_drops_total");
     return std::nullopt;
   }
   Instant free = departures_.empty() ? now : departures_.back();
-  if (const Duration longest = found->second.longest_stall; longest > 0ns) {
+  if (const Duration longest = uplink.longest_stall; longest > 0ns) {
     while (free >= stall_ends_) {
       stall_begins_ = std::max(stall_ends_, now - 1s) + Duration(wires_.random.below(longest.count()));
       stall_ends_ = stall_begins_ + Duration(wires_.random.below(longest.count()));
     }
     if (free >= stall_begins_) free = stall_ends_;
   }
-  return departures_.emplace_back(free + time_to_carry(size, found->second.bytes_per_second)) - now;
+  return departures_.emplace_back(free + time_to_carry(size, uplink.bytes_per_second)) - now;
 }
 
 bool NetworkCard::reaches(const NetworkCard& other) const {

@@ -23,6 +23,8 @@ struct Uplink {
   uint64_t queue_packets = 0;
   // It stalls for up to this long, after running for up to as long, as a tunnel does that loses its core.
   Duration longest_stall{};
+  // A queue that counts bytes takes short packets while it drops long ones.
+  uint64_t queue_bytes = UINT32_MAX;
 };
 
 // Chances are from 0 to 1, for each packet.

@@ -1,10 +1,10 @@
-"""An open bug of servers whose links are full, which the README describes."""
+"""Real servers whose links are full, and have long queues."""
 
 import os
 import subprocess
 import time
 
-from cluster import eventually, known_bug, slow
+from cluster import eventually, slow
 from machines import MachinesTest
 
 SERVERS, SECONDS, MEGABITS = ("s0", "s1", "s2"), 30, 50
@@ -24,14 +24,13 @@ os.write(1, b" %d " % sum(ThreadPoolExecutor(16).map(shade, range(16))))
 
 
 @slow
-class KnownLinkBugs(MachinesTest):
+class FullLinks(MachinesTest):
     def shape_links(self, *change):
         for name in SERVERS:
             for network, device in ((self.networks[name], "eth0"), (self.switch, f"to-{name}")):
                 subprocess.run(["nsenter", f"--net=/proc/{network}/ns/net", "tc", "qdisc", "replace", "dev",
                                 device, "root", *change], check=True)
 
-    @known_bug("many readers get well under what full links with long queues can carry")
     def test_readers_get_most_of_full_links(self):
         for name in (f"p{number}" for number in range(8)):
             processor = self.machines.get(name) or self.join("processor", name)
@@ -45,4 +44,4 @@ class KnownLinkBugs(MachinesTest):
         read = self.desk.text("run", "--frames=1-32", "--", "python3", "-c", READER, time.time() + SECONDS,
                               status=None, seconds=400)
         carried = len(SERVERS) * MEGABITS * 1e6 / 8 * SECONDS
-        self.assertGreater(sum(int(word) for word in read.split() if word.isdigit()) / carried, 0.6)
+        self.assertGreater(sum(int(word) for word in read.split() if word.isdigit()) / carried, 0.8)
