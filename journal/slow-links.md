@@ -31,6 +31,7 @@ Sending answers in parts was measured in the simulator, with eight readers behin
 | Idea | What came of it |
 | --- | --- |
 | A loose window for a lone channel too | 4 MB on an idle channel took 6.4 ms for 6.0, and a reader of tiles sent receipts. A lone channel's own window bounds it, so it is exempt |
+| A loose window for requests too | A save of 513 KB to two holders took a round trip more. Servers give those their turns |
 | Tight after two late receipts | Any few readers who began together made it tight, on any link. It now waits 300 ms for the channels' own windows |
 | After loss, cut to what the link was seen to hold | One false verdict took the window to 16 KB for half a second. A crowd of saves got 0.27 of its link |
 | Loss without delay is the path's own | In a gross overflow only the tracers in front of bursts return, and those meet no queue. The window grew to 4 MB, and 20 times as much was dropped |
@@ -42,7 +43,7 @@ Sending answers in parts was measured in the simulator, with eight readers behin
 
 ## What it costs
 
-Tracers and receipts are a byte longer. Two or more channels that begin together on a fast link share one megabyte for their first round trip, and then double it.
+Tracers and receipts are a byte longer. Two or more readers that begin together on a fast link share one megabyte for their first round trip, and then double it.
 While links are full, a job that reads a sequence gets none of it ahead until it reads each file.
 
 The simulator's tests of shares sit near their bounds, and other seeds than CI's miss one by a few hundredths: 7 times in 10 seeds before, and 4 times in 8 after, among about 20 tests.

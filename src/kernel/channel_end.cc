@@ -128,6 +128,7 @@ bool ChannelEnd::may_burst(LinkTurns::Sender& sender, bool has_little) {
 void ChannelEnd::note_burst(LinkTurns::Sender& sender, size_t bytes, LinkTurns::Cost cost) {
   if (bytes == 0 || !takes_turns()) return;
   sender.charge(bytes, cost);
+  if (sends_ == PacketType::to_client) endpoint_.link_turns().link().note_answer(now());
   // The tracer may overtake a burst that a helper thread is sending, and must then not vouch for it.
   if (endpoint_.socket().sending()) burst_began_ = next_packet_;
   add_tracer(FrameType::tracer, endpoint_.link_turns().link().on_sent(id_, &link_period_, bytes, now()),

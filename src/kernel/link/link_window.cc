@@ -88,7 +88,10 @@ void LinkWindow::on_full(int64_t bytes, Duration time, Duration path) {
 }
 
 void LinkWindow::age() {
-  if (sent_ - std::exchange(aged_at_, sent_) < limit_ && !is_tight_) limit_ = std::min(limit_, kFirstLoose);
+  if (sent_ - std::exchange(aged_at_, sent_) >= limit_ || is_tight_) return;
+  limit_ = std::min(limit_, kFirstLoose);
+  // What followed the last tracer was too little for one of its own, and has left by now.
+  if (confirmed_ == traced_) confirmed_ = traced_ = sent_;
 }
 
 int64_t LinkWindow::room(Instant now) const {
@@ -172,7 +175,8 @@ void LinkWindow::watch(const Sample& sample, int64_t left, Duration path, Instan
   const Duration took = std::max<Duration>(now - std::exchange(watched_at_, now), 1us);
   if (took > kTroubleForgotten) trouble_.reset();
   if (sample.round_trip < 2 * path + kLooseAllowance / 2 && sample.arrived > kLeastOfASoundBurst) {
-    if (trouble_ && (trouble_->signs -= kSignsThatOneOutweighs) <= 0) trouble_.reset();
+    if (trouble_) trouble_->signs -= kSignsThatOneOutweighs;
+    if (trouble_ && trouble_->signs <= 0) trouble_.reset();
     if (!trouble_) limit_ = std::clamp(2 * sample.load, limit_, kLargestWindow);
     return;
   }

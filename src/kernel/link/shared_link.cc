@@ -24,9 +24,9 @@ constexpr Duration kPauseForOthers = 500us;
 
 SharedLink::SharedLink(Way way) : way_(way), window_(way == Way::out ? kFirstWindowOut : kFirstWindowIn) {}
 
-// A lone channel's own window bounds it as well. Senders that are free to come in take no turns.
+// A lone channel's own window bounds it as well. Requests get their turns from their servers.
 bool SharedLink::is_bounded() const {
-  return window_.is_tight() || (way_ == Way::out && std::max(channels_, channels_before_) > 1);
+  return window_.is_tight() || (period_ < answers_until_ && std::max(channels_, channels_before_) > 1);
 }
 
 size_t SharedLink::join(std::function<void()> call) {
@@ -143,6 +143,12 @@ size_t SharedLink::opening() {
   if (openers < kCrowd) return kLargestOpening;
   const std::scoped_lock lock(mutex_);
   return std::min(kCrowd * window_.size() / openers, kLargestOpening);
+}
+
+void SharedLink::note_answer(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  count_channel(nullptr, now);
+  answers_until_ = period_ + 2;
 }
 
 std::optional<uint32_t> SharedLink::before_burst(ChannelId channel, Instant now) {

@@ -57,6 +57,8 @@ class SharedLink {
   void count_openers(int64_t change) { openers_.fetch_add(change, std::memory_order_relaxed); }
   size_t opening();
 
+  // The next burst on the way out answers a request or an ask.
+  void note_answer(Instant now);
   // As in `LinkWindow`.
   std::optional<uint32_t> before_burst(ChannelId channel, Instant now);
   std::optional<uint32_t> on_sent(ChannelId channel, uint32_t* period, size_t bytes, Instant now);
@@ -91,6 +93,7 @@ class SharedLink {
   // The window is tight from when many channels send in one period, until nobody has waited for a while.
   Instant last_held_;
   uint32_t period_ = 1;
+  uint32_t answers_until_ = 0;  // The first period for which answers no longer count as recent.
   Instant period_ends_;
   size_t channels_ = 0;
   size_t channels_before_ = 0;  // In the last period.
