@@ -16,6 +16,7 @@
 #include "client/names/after_change.h"
 #include "client/names/instance_fences.h"
 #include "platform/linux/loop_set.h"
+#include "protocol/for_ever.h"
 
 namespace wick::cli {
 namespace {
@@ -140,6 +141,8 @@ Result<void> Command::with_client(const std::function<Result<void>(Client&)>& bo
     }
     if (timing_ == Timing::whole) client.finish_by = client.deadline();
     if (timing_ == Timing::if_given && timeout_) client.finish_by = client.deadline() + kTimeForResult;
+    // A job waits out an outage, so whoever waits for it does too.
+    if (timing_ == Timing::if_given && !timeout_) client.timeout = kForEver;
     Result<void> outcome = body(client);
     session->leave();
     return outcome;

@@ -40,7 +40,7 @@ inline constexpr int kExitJobError = 125;
 enum class Timing : uint8_t {
   whole,     // All its calls together.
   steps,     // Each call, because the work has no bound.
-  if_given,  // All its calls together if --timeout was given, and otherwise each call.
+  if_given,  // All its calls together if --timeout was given, and otherwise they wait for ever.
 };
 
 // Status 1 says that nothing changed, so a command that `changes` must not give it because its output failed.

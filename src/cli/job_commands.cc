@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "cli/submitted_input.h"
 #include "client/jobs/each.h"
+#include "protocol/for_ever.h"
 #include "wick/processes.h"
 #include "wick/service.h"
 
@@ -123,6 +124,7 @@ Result<void> logs_command(Command& command) {
   const auto read = [&](Client& client, const Capability& job, const OutputSink& sink) -> Result<void> {
     if (!is_job(job)) return Processes(client).logs(job, follow, sink);
     if (!follow) return Jobs(client).logs(job, sink, frames.value_or(""));
+    if (!command.given_timeout()) client.timeout = kForEver;
     WICK_TRY(Jobs(client).follow(job, sink, wait_deadline(command)));
     return {};
   };

@@ -50,6 +50,7 @@ class Foreground {
  public:
   Foreground(Command& command, const Client& client, const JobRequest& request, int signals)
       : command_(command), loop_(command.loop()), client_(client), request_(request), signals_(signals) {
+    impatient_.timeout = never_for_ever(client.timeout);
     threads_.spawn([this] { pass_signals_on(); });
   }
 
@@ -70,6 +71,7 @@ class Foreground {
   Command& command_;
   LinuxLoop& loop_;
   Client client_;
+  Client impatient_ = client_;  // For killing the job.
   const JobRequest& request_;
   int signals_;
   std::optional<Capability> job_;
@@ -131,9 +133,9 @@ void Foreground::pass_signals_on() {
       fmt::print(stderr, "wick: the servers do not answer, so the job is not killed yet; still trying\n");
   });
   // Whoever has sent a signal does not mean to wait out an outage, as the job's follower would.
-  for (Result<void> killed = Jobs(client_).kill(*job_); !killed && is_outage(killed.error());) {
+  for (Result<void> killed = Jobs(impatient_).kill(*job_); !killed && is_outage(killed.error());) {
     if (!Jobs(hurried).status(*job_)) leave(signalled_);
-    killed = Jobs(client_).kill(*job_);
+    killed = Jobs(impatient_).kill(*job_);
   }
 }
 
@@ -176,10 +178,7 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
   InputSource source;
   if (process.input_open) source = [&](uint64_t offset) { return noted(read_input(input, offset)); };
 
-  // The job waits out an outage, so this does too.
-  Client patient = client_;
-  if (deadline == kNever) patient.timeout = kForEver;
-  Result<JobResult> result = Jobs(patient).follow(*job_, sink, deadline, source, process.whole_output, ended,
+  Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source, process.whole_output, ended,
                                                   [this](const Capability& started) { process_ = started; });
   if (!failed_here) {
     if (const Result<void> finished = noted(output.finish()); !finished) result = fail(finished.error());
@@ -191,7 +190,7 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
   }
   if (result || result.error().code == Code::outcome_unknown) return result;
   if (failed_here) {
-    std::ignore = Jobs(client_).kill(*job_);
+    std::ignore = Jobs(impatient_).kill(*job_);
     if (output_is_unread()) return JobResult{proto::Ending::SIGNALLED, kSignalled + SIGPIPE};
     return fail(Code::outcome_unknown, result.error().message + "; any change that the job made stands");
   }
@@ -209,6 +208,7 @@ Result<void> Foreground::run() {
   process.whole_output = !command_.json();
   // With retries the two streams are passed on at different times.
   process.one_stream = process.whole_output && request_.options.retries == 0 && outputs_are_one_file();
+  // This is one call however long it waits, and the servers know its copies, so the job is made only once.
   job_ = WICK_TRY(Jobs(client_).submit(process, request_.options));
   submitted_.notify_all();
 

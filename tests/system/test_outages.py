@@ -53,6 +53,22 @@ class OutageTest(ClusterTest):
         self.assertEqual([run.wait(120) for run in runs], [0] * 3)
         self.assertEqual([cluster.text("get", name, "-") for name in jobs], ["parts/1", "whole", "whole"])
 
+    def test_so_do_a_submission_and_a_wait(self):
+        self.cluster = cluster = self.new_cluster().up(processors=1, slots=4)
+        job = cluster.text("submit", "--", "sh", "-c", "echo ready; until test -e go; do sleep .1; done")
+        waiters = [self.start("logs", "-f", job)]
+        cluster.run("fault", "kill", *SERVERS)
+        for words in ("wait", job), ("wait", "1"), ("run", "--", "sh", "-c", "echo once >> log"):
+            waiters.append(self.enterContext(cluster.start(*words, stdin=subprocess.DEVNULL)))
+            self.addCleanup(waiters[-1].kill)
+        time.sleep(35)
+        self.assertEqual([waiter.poll() for waiter in waiters], [None] * 4)
+        cluster.run("node", "start", *SERVERS)
+
+        cluster.run("put", "-", "go", input=b"")
+        self.assertEqual([waiter.wait(120) for waiter in waiters], [0] * 4)
+        self.assertEqual(cluster.text("cat", "log"), "once")
+
     def test_ctrl_c_ends_the_job_once_it_can_or_says_that_it_has_not(self):
         self.cluster = cluster = self.new_cluster().up(processors=1)
         patient, hasty = (self.start("run", "--", "sh", "-c", "echo ready; exec sleep 600") for _ in range(2))
