@@ -18,7 +18,7 @@ And half an output was still published if it was renamed into place, or came thr
 | --- | --- |
 | Await such a stage as its reader is awaited | A monitor's loop starts processes, so it would hold its task for 10 minutes before it failed |
 | Kill every pipeline whole | `exec > >(sort)` beside a monitor would lose all its output |
-| Fail for undeclared files too | `monitor \| cut > figures &` follows 0.5.0's manual, and would lose the task's finished outputs |
+| Fail for undeclared files too, [as is now done](a-handed-or-undeclared-file-was-left-short.md) if nothing is declared | `monitor \| cut > figures &` follows 0.5.0's manual, and would lose the task's finished outputs |
 | Take for a monitor whatever wakes now and then | A watchdog never wakes, and a step that waits for a licence does |
 | Read the command's descriptors as it exits | That takes `ptrace`, which would keep debuggers out, or a seccomp notice for every exit in every job |
 
@@ -27,8 +27,7 @@ Where it cannot be told from a step that is making a declared output, it fails t
 
 **Still open.** These are killed and only named, and the task succeeds.
 
-- A stage that sleeps through the whole grace period, if its file is not declared. `test_an_undeclared_file_is_not_saved_short_either` and the next are expected to fail.
-- Such a step that has inherited the command's own output, though that is declared. So has, to all appearances, a writer that was started after its pipe's reader, or whose parent opened the log and has gone.
+- A step that sleeps through the whole grace period and has inherited the command's own output, though that is declared. So has, to all appearances, a writer that was started after its pipe's reader, or whose parent opened the log and has gone.
 - An idle leftover that holds nothing, though it may have meant to open a file later.
 
 **Tests.** In `tests/system/test_leftovers.py`: `test_a_monitor_that_keeps_its_input_open_is_killed_first` and the next seven, and `test_so_does_an_idle_stage_whose_pipe_leads_to_a_declared_output` and the next three.

@@ -161,6 +161,22 @@ class Awaited(LeftoversTest):
                 self.killed_by(f"exec {way}; ({MONITOR}) & echo {number}", "--output=log", "--grace=1s")
                 self.assertEqual((self.b / "log").read_text(), f"{number}\n")
 
+    def test_nor_if_a_launcher_has_opened_that_for_its_script(self):
+        (self.a / "start.py").write_text(f"""if True:
+            import subprocess
+            subprocess.run(["bash", "-c", "({MONITOR}) & echo whole"], stdout=open("log", "a"))""")
+        for script in "python3 start.py", f"exec 3>> log; exec >&3; ({MONITOR}) & echo whole":
+            with self.subTest(script):
+                (self.a / "log").write_text("")
+                self.killed_by(script, "--output=log", "--grace=1s")
+                self.assertEqual((self.b / "log").read_text(), "whole\n")
+
+    def test_nor_if_a_filter_gets_its_undeclared_log_in_another_way(self):
+        for way in "mkfifo /tmp/f; cat < /tmp/f > log & exec 3> /tmp/f", "exec 3> >(cat > log)":
+            with self.subTest(way):
+                self.killed_by(f"{way}; ({MONITOR}) & echo whole >&3", "--grace=1s")
+                self.assertEqual((self.b / "log").read_text(), "whole\n")
+
     def test_nor_does_one_with_a_log_or_a_pipeline_of_its_own(self):
         for number, way in enumerate((">> logs/out 2>&1", "| cut -c1 > figures")):
             with self.subTest(way):
@@ -181,6 +197,11 @@ class Awaited(LeftoversTest):
     def test_a_first_stage_that_sleeps_is_waited_for_if_the_last_writes_a_file(self):
         self.job("{ echo half; sleep 1; echo rest; } | cat | sort > out &", "--grace=10m")
         self.assertEqual((self.b / "out").read_text(), "half\nrest\n")
+
+    def test_beside_declared_outputs_it_may_sleep_through_the_grace_period(self):
+        script = "{ echo half; sleep 5; echo rest; } | cat > list & echo whole > out"
+        self.job(script, "--grace=2s", "--output=out")
+        self.assertEqual((self.b / "list").read_text(), "half\nrest\n")
 
     def test_so_is_a_filter_that_has_closed_its_input_and_appends_to_an_output(self):
         (self.a / "filter.py").write_text("import time; lines = open(0).read()\n"
@@ -317,12 +338,33 @@ class Killed(LeftoversTest):
                 self.job(f"{SLEEPY} {way} && mv part out) &", "--grace=1s", "--output=out", status=125)
                 self.assertEqual((self.b / "out").read_text(), "old")
 
-    @known_bug("a stage that sleeps through the grace period leaves an undeclared file short")
-    def test_an_undeclared_file_is_not_saved_short_either(self):
-        """Its first stage does just what a monitor with a pipeline of its own does."""
-        self.job(f"{SLEEPY} | cat > out &", "--grace=1s", status=125)
+    def test_so_does_a_step_whose_parent_opened_the_output_for_it(self):
+        (self.a / "start.py").write_text(f"""if True:
+            import os, subprocess, sys
+            file = open("out", sys.argv[1])
+            subprocess.Popen(["bash", "-c", "{SLEEPY}"], stdout=file, stderr=file)
+            exec(sys.argv[2])""")
+        for script in ("python3 start.py w 'file.close()'", "python3 start.py a pass",
+                       "python3 start.py w 'os._exit(0)'", f"exec 3>> out; {SLEEPY} >&3 &"):
+            with self.subTest(script):
+                done = self.job(script, "--grace=1s", "--output=out", status=125)
+                self.assertIn(b"output may be missing", done.stderr)
 
-    @known_bug("so does a step that has inherited the command's own output, though that is declared")
+    def test_an_undeclared_file_is_not_saved_short_either(self):
+        (self.a / "out").write_text("old")
+        for last in "cat > out", "(all=$(cat); echo $all > other)":
+            with self.subTest(last):
+                done = self.job(f"{SLEEPY} | {last} &", "--grace=1s", status=125)
+                self.assertIn(b"output may be missing", done.stderr)
+        self.assertEqual((self.b / "out").read_text(), "old")
+
+    @known_bug("beside declared outputs, a stage that keeps pausing leaves an undeclared file short")
+    def test_nor_is_it_beside_declared_outputs(self):
+        """Its first stage does just what a monitor with a pipeline of its own does."""
+        self.job("for n in {1..1000}; do echo $n; sleep 1; done | cat > list & echo whole > out",
+                 "--grace=1s", "--output=out", status=125)
+
+    @known_bug("a step that has inherited the command's own output leaves it short, though that is declared")
     def test_nor_is_the_commands_own_output(self):
         self.job(f"exec > out 2>&1; echo first; {SLEEPY} &", "--grace=1s", "--output=out", status=125)
 

@@ -346,6 +346,7 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
 void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto flush = [access = access_of(file), handle = file->fh, owner = file->lock_owner](
                          Tree& tree, Request& request, const InodeRef& inode) {
+    if (access != Access::read) tree.outputs.note_close(*inode, request.thread(), tree.processes);
     // The release must be queued by the time that `close` returns.
     if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.

@@ -77,6 +77,14 @@ pid_t Processes::parent_of(pid_t process) const {
   return static_cast<pid_t>(field(folder_->read(process, "status"), "PPid"));
 }
 
+std::set<pid_t> Processes::children_of(pid_t process) const {
+  std::set<pid_t> children;
+  for (const pid_t thread : folder_->numbers(fmt::format("{}/task", process))) {
+    for (const pid_t child : folder_->children(process, thread)) children.insert(child);
+  }
+  return children;
+}
+
 bool Processes::is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const {
   for (int depth = 0; depth < kMostAncestors; ++depth, process = parent_of(process)) {
     if ((process != 0 || depth == 0) && is_wanted(process)) return true;

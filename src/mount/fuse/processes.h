@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,7 @@ class Processes final : public ProcessFacts {
   pid_t process_of(pid_t thread) const override;
   // 0 if it has none, or that is unknown.
   pid_t parent_of(pid_t process) const;
+  std::set<pid_t> children_of(pid_t process) const;
   bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
   Closer closer(pid_t thread) const override;
   bool has_ended(pid_t process) const override;

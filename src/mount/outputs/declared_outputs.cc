@@ -1,12 +1,14 @@
 #include "mount/outputs/declared_outputs.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <ranges>
 
 #include "mount/files/writing.h"
+#include "mount/fuse/processes.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {
@@ -64,6 +66,7 @@ DeclaredOutputs::Use& DeclaredOutputs::note_use(const Place& place) {
 }
 
 std::chrono::steady_clock::time_point DeclaredOutputs::last_change() const {
+  if (empty()) return last_plain_open_;
   std::chrono::steady_clock::time_point last;
   for (const Use& use : uses_ | std::views::values) {
     if (declares(use.place)) last = std::max(last, use.last);
@@ -71,13 +74,34 @@ std::chrono::steady_clock::time_point DeclaredOutputs::last_change() const {
   return last;
 }
 
+void DeclaredOutputs::note_close(const Inode& file, pid_t thread, const Processes& processes) {
+  if (!file.parent || !file.writing || !may_cover(file.entry.name)) return;
+  const auto use = uses_.find(Place{file.parent, file.entry.name}.key());
+  const Closer closer = processes.closer(thread);
+  if (use == uses_.end() || !file.writing->openers.includes(closer.process)) return;
+  Parent& parent = use->second.parents[closer.process];
+  if (closer.stage != Closer::Stage::running) {
+    ++parent.unseen_closes;
+  } else if (!parent.had_as_stream) {
+    parent.had_as_stream = processes.writes_to(thread, STDOUT_FILENO, file.number) ||
+                           processes.writes_to(thread, STDERR_FILENO, file.number);
+  }
+  if (parent.has_only_handed_on()) parent.children.merge(processes.children_of(closer.process));
+}
+
 bool DeclaredOutputs::has_opened(pid_t thread) const {
+  const auto has_handed_on = [&](const Parent& parent) {
+    return parent.has_only_handed_on() && parent.children.contains(thread);
+  };
   return thread != 0 && std::ranges::any_of(uses_ | std::views::values, [&](const Use& use) {
-           return use.openers.contains(thread) && declares(use.place);
+           return declares(use.place) &&
+                  (use.openers.contains(thread) ||
+                   std::ranges::any_of(use.parents | std::views::values, has_handed_on));
          });
 }
 
 void DeclaredOutputs::note_open(const Place& place, int flags, pid_t thread) {
+  if ((flags & O_APPEND) == 0) last_plain_open_ = std::chrono::steady_clock::now();
   if (!place.parent || !may_cover(place.name)) return;
   note_use(place).openers.insert(thread);
   if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND && !is_rewritten(place)) logs_.insert(place.key());

@@ -22,6 +22,8 @@
 
 namespace wick::mount {
 
+class Processes;
+
 // Whether it is a draft that differs from its name's saved version in more than its mode and time.
 bool has_new_bytes(const Inode& inode);
 
@@ -62,8 +64,12 @@ class DeclaredOutputs {
   void note_open(const Place& place, int flags, pid_t thread);
   void note_rewrite(const Place& place);
   void note_append(const Place& place) { note_use(place); }
-  // When any of those three last came to an output. The sandbox's keeper has this clock too.
+  // When any of those three last came to an output. With no outputs, it is when any file was last opened to
+  // be written, other than by appending. The sandbox's keeper has this clock too.
   std::chrono::steady_clock::time_point last_change() const;
+  // For the close of a descriptor that can write. Never blocks.
+  void note_close(const Inode& file, pid_t thread, const Processes& processes);
+  // It counts as its own open if its parent has opened the output only to hand it on.
   bool has_opened(pid_t thread) const;
   // Whether a draft there waits for the job's outcome, as one in a hidden directory's place must too.
   bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
@@ -92,11 +98,22 @@ class DeclaredOutputs {
   Result<void> remove_hidden(std::string_view path);
 
  private:
+  // What an opener's closes have shown.
+  struct Parent {
+    // If it had the file as its own standard output or error, its children may merely have inherited that.
+    // Where its descriptors could not be seen, a second one is taken for such a copy.
+    bool has_only_handed_on() const { return !had_as_stream && unseen_closes <= 1; }
+
+    bool had_as_stream = false;
+    size_t unseen_closes = 0;
+    std::set<pid_t> children;
+  };
   // Of a place with an output's last name. Whether it is that output may be found out only afterwards.
   struct Use {
     Place place;
     std::chrono::steady_clock::time_point last;
     std::set<pid_t> openers;
+    std::map<pid_t, Parent> parents;
   };
 
   Use& note_use(const Place& place);
@@ -113,6 +130,7 @@ class DeclaredOutputs {
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
   std::map<PlaceKey, std::vector<std::string>> recognised_;
   std::map<PlaceKey, Use> uses_;
+  std::chrono::steady_clock::time_point last_plain_open_;
   std::set<PlaceKey> logs_;
   std::set<PlaceKey> rewritten_;  // These can never be logs again.
   std::map<PlaceKey, Place> hidden_;

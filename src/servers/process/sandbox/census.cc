@@ -164,12 +164,16 @@ struct Pipe {
 
 // The command has gone, so this goes by age. A shell starts a pipeline from its first stage on, whereas the
 // filter of `exec > >(tee log)` is there before all that inherit its pipe.
-bool took_commands_output(const Census& census, const Pipe& pipe) {
+bool was_read_first(const Census& census, const Pipe& pipe) {
   const auto oldest = [&](const std::set<pid_t>& pids) {
     return std::ranges::min(
         pids | std::views::transform([&](pid_t pid) { return std::pair(census.at(pid).started, pid); }));
   };
-  return pipe.kind == Conduit::pipe && pipe.is_a_stream && oldest(pipe.readers) < oldest(pipe.writers);
+  return oldest(pipe.readers) < oldest(pipe.writers);
+}
+
+bool took_commands_output(const Census& census, const Pipe& pipe) {
+  return pipe.kind == Conduit::pipe && pipe.is_a_stream && was_read_first(census, pipe);
 }
 
 // Those with both a writer and an awaited reader. /proc does not say which sockets are a pair, so all count
@@ -219,14 +223,18 @@ FilesByProcess upstream_of(FilesByProcess sinks, const Census& census, const std
 }
 
 void trace_pipes(Census& census, std::vector<Pipe> pipes, const FilesByProcess& files,
-                 const FilesByProcess& outputs) {
+                 const FilesByProcess& outputs, bool declares_outputs) {
   for (const auto& [pid, path] : upstream_of(outputs, census, pipes)) census.at(pid).may_add_to_result = true;
   std::erase_if(pipes, [&](const Pipe& pipe) { return took_commands_output(census, pipe); });
   for (const auto& [pid, path] : upstream_of(files, census, pipes)) census.at(pid).may_add_to_result = true;
   for (const auto& [pid, path] : upstream_of(outputs, census, pipes)) census.at(pid).fed_output = path;
   for (const Pipe& pipe : pipes) {
+    if (!declares_outputs && was_read_first(census, pipe)) continue;
     for (const pid_t writer : pipe.writers) census.at(writer).is_stage = !census.at(writer).is_awaited;
   }
+  // An undeclared file may well be a filter's log, whichever way the command has given it its pipe.
+  std::erase_if(pipes, [&](const Pipe& pipe) { return was_read_first(census, pipe); });
+  for (const auto& [pid, path] : upstream_of(files, census, pipes)) census.at(pid).fed_file = path;
 }
 
 bool has_as_stream(const OpenFiles& files, const OpenFile& file) {
@@ -281,7 +289,8 @@ Census take_census(const JobFiles& job) {
     process.is_awaited = is_awaited(census, pid);
     process.may_add_to_result = process.held_output && !process.is_awaited;
   }
-  trace_pipes(census, find_pipes(census, open_files, name_space), file_writers, output_writers);
+  trace_pipes(census, find_pipes(census, open_files, name_space), file_writers, output_writers,
+              !job.outputs.empty());
   return census;
 }
 

@@ -24,10 +24,11 @@ struct SeenProcess {
   // A file with a declared output's name that it has open for writing.
   std::optional<std::string> held_output;
   bool holds_it_as_stream = true;  // Each such file is its standard output or error.
-  // These three are only for one that is not awaited. A *stage* can write to a pipe that an awaited one
+  // These four are only for one that is not awaited. A *stage* can write to a pipe that an awaited one
   // reads, other than the pipe which the command gave its own output to.
   bool is_stage = false;
   std::optional<std::string> fed_output;  // The `held_output` to which such pipes lead.
+  std::optional<std::string> fed_file;    // Likewise a `written_file`, if it is a stage of that pipeline.
   bool may_add_to_result = false;         // It reaches an output in any way, or a `written_file` as a stage.
 
   uint64_t started = 0;    // In clock ticks.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <functional>
 #include <ranges>
 #include <utility>
 #include <vector>
@@ -19,6 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLongestWait = 10min;
+// By default that lets a monitor wake once in two minutes.
+constexpr int kGracePeriodsToWake = 12;
 // A monitor may happen to be awake when its time is up. Only one that is not seen idle for this long is
 // working.
 constexpr auto kTimeToRest = 2s;
@@ -99,30 +102,56 @@ Leftovers::Clock::duration Leftovers::look() {
   return std::min<Clock::duration>(last_look_ - earlier, kLongestStep);
 }
 
+// Beside declared outputs, another file may be a monitor's figures, which must not cost the task those. So
+// its stages are told by waiting: a step wakes and ends, whereas a monitor wakes and stays.
+bool Leftovers::awaits_sleeper() {
+  std::map<std::string, bool> is_asleep;
+  for (const pid_t pid : others_.members) {
+    const SeenProcess& process = census_.at(pid);
+    if (process.fed_file && !fed_result(process))
+      is_asleep.try_emplace(*process.fed_file, true).first->second &= !working_.contains(pid);
+  }
+  bool awaits = false;
+  for (const auto& [file, asleep] : is_asleep) {
+    if (asleep) awaits |= !has_woken_[file];
+    if (!asleep && has_woken_.contains(file)) has_woken_[file] = true;
+  }
+  return awaits;
+}
+
+std::optional<std::string> Leftovers::fed_result(const SeenProcess& process) const {
+  return job_.outputs.empty() ? process.fed_file : process.fed_output;
+}
+
 bool Leftovers::are_over() {
   const Clock::duration step = look();
   waited_ += step;
   others_had_ += step;
   if (!is_held_up_) idled_ += step;
+  const bool has_sleeper = waited_ > grace_ && awaits_sleeper();
+  if (has_sleeper) idled_ = others_had_ = {};
   const bool all_idle = awaited_.is_idle && others_.is_idle && !is_held_up_;
 
   const bool others_work = !others_.is_idle && !others_.members.empty() && others_had_ > grace_ + kTimeToRest;
   const bool is_too_late = waited_ > kLongestWait && (all_idle || waited_ > kLongestWait + kTimeToRest);
-  if (others_work || is_too_late || (others_.members.empty() && all_idle && idled_ >= grace_)) {
+  const bool has_overslept = has_sleeper && waited_ > grace_ + kGracePeriodsToWake * grace_ + kTimeToRest;
+  if (others_work || is_too_late || has_overslept ||
+      (others_.members.empty() && all_idle && idled_ >= grace_)) {
     condemn(others_);
     condemn(awaited_);
     return true;
   }
   const auto any_other = [&](auto fact) {
-    return std::ranges::any_of(others_.members,
-                               [&](pid_t pid) { return static_cast<bool>(census_.at(pid).*fact); });
+    return std::ranges::any_of(
+        others_.members, [&](pid_t pid) { return static_cast<bool>(std::invoke(fact, census_.at(pid))); });
   };
   const bool is_put_off = any_other(&SeenProcess::may_add_to_result);
-  if (is_put_off) put_off_ += step;
+  // The wait for a sleeper is long, so it counts against the time limit.
+  if (is_put_off && !has_sleeper) put_off_ += step;
   if (others_.members.empty() || !((all_idle && !is_put_off) || (others_.is_idle && others_had_ > grace_)))
     return false;
   condemn(others_);
-  if (any_other(&SeenProcess::fed_output)) {
+  if (any_other(std::bind_front(&Leftovers::fed_result, this))) {
     condemn(awaited_);
     return true;
   }
@@ -149,8 +178,8 @@ void Leftovers::condemn(const Group& group) {
       failure_ = "was still working";
     } else if (process.held_output && !process.holds_it_as_stream) {
       failure_ = "was writing " + name_of(*process.held_output);
-    } else if (process.fed_output) {
-      failure_ = "held a pipe that led to " + name_of(*process.fed_output);
+    } else if (const std::optional<std::string> result = fed_result(process)) {
+      failure_ = "held a pipe that led to " + name_of(*result);
     }
     if (failure_) failure_ = quoted_name(process.name) + " " + *failure_;
   }

@@ -5,8 +5,9 @@
 // process is idle, or after that period. That also ends the input of a `tee` which a monitor has kept open.
 //
 // That must not pass for the end of a result. So one that may add to a result gets the whole period. It then
-// fails the task if it was making a declared output, as opposed to having inherited the command's own output.
-// Some of that only the mount can tell: see `first_cut` and `killed_holders`.
+// fails the task if it was making one, as opposed to having inherited the command's own output. The results
+// are the declared outputs, or if there are none, all files but logs. Some of that only the mount can tell:
+// see `first_cut` and `killed_holders`.
 #pragma once
 
 #include <array>
@@ -41,7 +42,7 @@ class Leftovers {
 
   // Whether some of the job's work may have been left undone.
   bool fail_the_task() const { return failure_.has_value(); }
-  // When a stage was first killed. A declared output that has changed since may be short.
+  // When a stage was first killed. A result that has changed since may be short.
   std::optional<Clock::time_point> first_cut() const { return first_cut_; }
   // Those that were killed with a declared output open. One that had opened it itself was making it.
   const std::set<pid_t>& killed_holders() const { return killed_holders_; }
@@ -57,6 +58,9 @@ class Leftovers {
   // Returns how much time counts as having passed since the last one.
   Clock::duration look();
   void sort_into_groups(const Census& before);
+  bool awaits_sleeper();
+  // The result to which its pipes lead.
+  std::optional<std::string> fed_result(const SeenProcess& process) const;
   // Records them as killed.
   void condemn(const Group& group);
 
@@ -78,6 +82,10 @@ class Leftovers {
   Clock::duration idled_ = {};  // By the awaited ones.
   Clock::duration others_had_ = {};
   Clock::duration put_off_ = {};  // For the sake of others that might have added to a result.
+
+  // By each `fed_file` whose stages have been seen asleep after the grace period: whether one has woken
+  // since.
+  std::map<std::string, bool> has_woken_;
 
   // These two have the names of processes.
   std::map<pid_t, std::string> ever_awaited_;

@@ -405,7 +405,7 @@ class LinuxSandbox final : public Sandbox {
       ending.set_cause(Ending::NOT_SAVED);
       ending.set_reason(
           "output may be missing, since the command exited without ending or waiting for a process "
-          "that had opened an output");
+          "that had opened an output, or been given one to print to");
     } else if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
       ending.set_reason(
           fmt::format("it saved nothing, and {} went with its private temporary folder; have it write into "
