@@ -53,6 +53,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
     first_looks.note_save(inode);
     tell_drafts(inode);
   };
+  if (options.caches != nullptr) publisher.append_queues = options.caches->append_queues;
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_found = [this](Inode& inode) { Membership::note(client, inode); };
 }

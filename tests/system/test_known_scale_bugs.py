@@ -36,12 +36,3 @@ class KnownScaleBugs(ClusterTest):
         w.destroy(file)
         cluster.run("fault", "kill", *dead)
         eventually(lambda: used() < before / 2, 40, "the return of the space")
-
-    @known_bug("appends to a log that a thousand tasks share jam, and hold up their kill")
-    def test_a_job_whose_frames_share_a_log_can_be_killed(self):
-        cluster = self.new_cluster().up(processors=16, slots=64)
-        cluster.run("mkdir", "/shot")
-        script = "while :; do echo frame {frame} >> log; sleep 2; done"
-        job = cluster.text("submit", "--cwd=/shot", "--frames=1-1000", "--", "sh", "-ec", script)
-        time.sleep(40)
-        cluster.run("kill", job)

@@ -141,7 +141,10 @@ bool Claimer::covers_close(const Inode& inode) {
   const InodeRef parent = inode.parent;
   if (!parent) return false;
   if (tree_.claimed_names.find(parent->entry.capability, inode.entry.name) && claim_name(inode)) return true;
-  if (!directory_for(*parent, writing.close_expected ? Change::counted : Change::makes_name))
+  // A claim for the sake of a log that other jobs are saving would only be recalled.
+  const AppendQueues* queues = tree_.publisher.append_queues.get();
+  const bool is_shared = queues != nullptr && queues->is_in_use(Place{parent, inode.entry.name}.key());
+  if (!directory_for(*parent, writing.close_expected || is_shared ? Change::counted : Change::makes_name))
     return claim_name(inode);
   return inode.parent == parent;
 }

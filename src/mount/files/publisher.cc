@@ -285,7 +285,12 @@ Result<Entry> Publisher::name(Inode& inode, NameOptions& options) {
 
 Result<void> Publisher::save(Inode& inode) {
   Writing& writing = *inode.writing;
-  Race race(client_);
+  std::optional<AppendQueues::Turn> turn;
+  if (append_queues && writing.is_log && writing.only_appended() && !writing.replaces() &&
+      !writing.reservation)
+    turn.emplace(client_.session.loop(), *append_queues, Place{inode.parent, inode.entry.name}.key(),
+                 [&, target = inode.target()] { return committer_.has_claimed(target); });
+  Race race(client_, turn ? &*turn : nullptr);
   std::optional<Entry> current;
   Footing footing = Footing::as_it_is;
   std::optional<RightOfWay> right_of_way;
@@ -318,7 +323,7 @@ Result<void> Publisher::save(Inode& inode) {
     const bool lacks_base = error.code == Code::not_found && !writing.replaces();
     return (lost_race(error) || lacks_base) && (!writing.replaces() || replaces_only_own_file(inode));
   };
-  if (looks_first) WICK_TRY(rebase());
+  if (looks_first || (turn && turn->has_waited())) WICK_TRY(rebase());
   return race.run({attempt, may_try_again, [&](const Error&) { return rebase(); }});
 }
 

@@ -3,6 +3,7 @@
 // Every call blocks, and its caller has the inode's turn.
 #pragma once
 
+#include "mount/files/append_queues.h"
 #include "mount/files/pages.h"
 #include "mount/files/race.h"
 #include "mount/files/sink.h"
@@ -55,6 +56,8 @@ class Publisher {
 
   // Called once a draft has been saved, before Linux is made to drop its name. It must not block.
   std::function<void(Inode&)> on_saved = [](Inode&) {};
+  // Only a processor has these, which all its jobs share.
+  std::shared_ptr<AppendQueues> append_queues;
 
  private:
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);

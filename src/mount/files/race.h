@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "mount/files/append_queues.h"
 #include "protocol/for_ever.h"
 #include "protocol/retry.h"
 #include "wick/session.h"
@@ -12,14 +13,21 @@ namespace wick::mount {
 
 class Race {
  public:
-  explicit Race(const Client& client)
-      : loop_(client.session.loop()), timeout_(client.timeout), backoff_(loop_, 1ms, kLongestPause) {}
+  // A turn's queue sets the pauses, since it remembers the races before this one.
+  explicit Race(const Client& client, AppendQueues::Turn* turn = nullptr)
+      : loop_(client.session.loop()),
+        timeout_(client.timeout),
+        turn_(turn),
+        backoff_(loop_, 1ms, kLongestPause) {}
 
   // Whether it still gives way to another's pending version, whose release may be a moment away.
   bool yields() const { return loop_.now() < began_ + kPatienceWithPending; }
 
   bool is_first_attempt() const { return losses_ == 0; }
-  bool keeps_losing() const { return losses_ >= 2; }
+  // In a crowd a few losses are the rule.
+  bool keeps_losing() const {
+    return losses_ >= 2 && (!is_in_crowd() || loop_.now() > began_ + kPatienceInCrowd);
+  }
 
   struct Steps {
     std::function<Result<void>()> attempt;
@@ -32,9 +40,10 @@ class Race {
   Result<void> run(const Steps& steps) {
     for (uint64_t version = 0;; ++losses_) {
       Result<void> saved = steps.attempt();
+      if (saved && turn_ != nullptr) turn_->note_win();
       if (saved || !steps.may_try_again(saved.error())) return saved;
       // The first loss may be to a save of long ago, and needs no pause.
-      if (!is_first_attempt()) WICK_TRY(pause(version));
+      if (!is_first_attempt() || is_in_crowd()) WICK_TRY(pause(version));
       version = WICK_TRY(steps.rebase(saved.error()));
     }
   }
@@ -42,7 +51,10 @@ class Race {
  private:
   static constexpr Duration kLongestPause = 1s;
   static constexpr Duration kPatienceWithPending = 1s;
+  static constexpr Duration kPatienceInCrowd = 5s;
   static constexpr int kMostTimeouts = 20;
+
+  bool is_in_crowd() const { return turn_ != nullptr && turn_->is_crowded(); }
 
   // While the name's version keeps changing the servers work, and this save's turn will come, so the timeout
   // starts again.
@@ -52,7 +64,8 @@ class Race {
     if (now > changed_ + timeout_ || now > began_ + kMostTimeouts * timeout_)
       return fail(Code::timeout, "other machines kept changing it");
     // Those that have waited longest try most often, or newcomers would keep beating them.
-    const Duration range = now > began_ + never_for_ever(timeout_) ? kLongestPause / 20 : backoff_.next();
+    Duration range = now > began_ + never_for_ever(timeout_) ? kLongestPause / 20 : backoff_.next();
+    if (is_in_crowd()) range = turn_->note_loss(changed_ == now);
     // The pause is random over its whole range, so that racing writers do not collide again.
     loop_.sleep_for(Duration(loop_.random_below(range.count())));
     return {};
@@ -60,6 +73,7 @@ class Race {
 
   Loop& loop_;
   Duration timeout_;
+  AppendQueues::Turn* turn_;
   Backoff backoff_;
   Instant began_ = loop_.now();
   Instant changed_ = began_;

@@ -35,6 +35,9 @@ class Committer {
   void claim(std::span<const WantedClaim> wanted);
   Result<Entry> make_claimed_directory(const Target& target, uint32_t mode);
   bool has_claimed(const Capability& directory) const { return claimed_.includes(directory.object); }
+  bool has_claimed(const Target& name) {
+    return has_claimed(name.start) || claimed_names_.find(name.start, name.names.front());
+  }
   // No directory is claimed while the result lives, since its entries might miss a change that is on its way.
   Semaphore::Held begin_change() { return changing_.acquire(); }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "mount/files/append_queues.h"
 #include "mount/names/servers_clock.h"
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/shared_indexes.h"
@@ -16,6 +17,7 @@ struct JobCaches {
   SharedIndexes indexes;
   ProfileStore profiles;
   std::shared_ptr<ServersClock> clock = std::make_shared<ServersClock>();
+  std::shared_ptr<AppendQueues> append_queues = std::make_shared<AppendQueues>();
 };
 
 }  // namespace wick::mount
