@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
 
@@ -122,7 +122,6 @@ class GivenUpDrafts(MountTest):
         shell(f"echo again > {name}; mv {name} result", self.a)
         self.assertEqual((self.b / "result").read_text(), "again\n")
 
-    @known_bug("the folder around a file whose save has failed can be moved into place")
     def test_nor_is_its_folder(self):
         name = self.new_name()
         shell(f"mkdir temporary; touch temporary/{name}", self.a)
@@ -131,6 +130,20 @@ class GivenUpDrafts(MountTest):
         self.assertEqual(writer("f.close()"), "EDQUOT")
         self.make_room()
         self.assertRaises(OSError, os.rename, self.a / "temporary", self.a / "result")
+        self.assertRaises(OSError, os.rename, self.a / "temporary", self.a / "result")
+        shell(f"echo again > temporary/{name}; mv temporary result", self.a)
+        self.assertEqual((self.b / "result" / name).read_text(), "again\n")
+
+    def test_a_folder_that_lacks_such_a_file_is_refused_once(self):
+        name = self.new_name()
+        shell("mkdir -p temporary/inner", self.a)
+        self.fill()
+        writer = self.holder(self.a, f"f = open('temporary/inner/{name}', 'wb', 0); f.write(b'new')")
+        self.assertEqual(writer("f.close()"), "EDQUOT")
+        self.make_room()
+        with failing_with(self, errno.EDQUOT):
+            os.rename(self.a / "temporary", self.a / "result")
+        os.rename(self.a / "temporary", self.a / "result")
 
     def test_a_childs_close_does_not_end_a_log_that_has_no_room(self):
         (self.a / "log").write_text("first\n")

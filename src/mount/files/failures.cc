@@ -12,6 +12,18 @@ constexpr Duration kPatienceWithHistory = 5s;
 constexpr size_t kMostHeldNamed = 8;
 constexpr size_t kMostUnsaved = 1 << 16;
 
+// The call that asks has certainly not taken effect.
+std::unexpected<Error> refusal_for(const Error& error) {
+  return fail(may_pass(error) && !is_outage(error) ? error.code : Code::io, error.message);
+}
+
+bool is_below(const Place& place, const Inode& folder) {
+  for (const Inode* above = place.parent.get(); above != nullptr; above = above->parent.get()) {
+    if (above->entry.capability.same_object(folder.entry.capability)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Failures::Failures(const Client& client, LastResorts resorts, bool for_job)
@@ -26,10 +38,12 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
     cause.message = fmt::format("{} could not be saved: {}", quoted_name(place.name), cause.message);
     if (place.parent && !first_) first_ = cause;
     // A death shows in its status, and a file with several names could never be saved again.
-    if (place.parent && inode.entry.version != 0 && inode.entry.serial != 0 && inode.entry.links <= 1 &&
-        writing.fate != Fate::dropped) {
+    const bool is_new = inode.entry.version == 0;
+    if (place.parent && (!is_new || inode.entry.size > 0) && inode.entry.serial != 0 &&
+        inode.entry.links <= 1 && writing.fate != Fate::dropped) {
       if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
-      unsaved_[inode.entry.serial] = {inode.entry.capability, cause};
+      unsaved_[inode.entry.serial] = {is_new ? std::nullopt : std::optional(inode.entry.capability), cause,
+                                      place};
     }
   }
   writing.spoil(state, std::move(cause), place);
@@ -47,13 +61,28 @@ void Failures::keep(const Inode& inode) {
 Result<void> Failures::check_is_saved(const Entry& stored) {
   const auto found = unsaved_.find(stored.serial);
   if (found == unsaved_.end()) return {};
-  if (!found->second.stored.same_object(stored.capability)) {
+  if (!found->second.stored || !found->second.stored->same_object(stored.capability)) {
     unsaved_.erase(found);
     return {};
   }
-  // The call that asks has certainly not taken effect.
-  const Error& error = found->second.error;
-  return fail(may_pass(error) && !is_outage(error) ? error.code : Code::io, error.message);
+  return refusal_for(found->second.error);
+}
+
+Result<void> Failures::check_all_are_saved(const Inode& folder, const StoredAt& stored_at) {
+  std::map<uint64_t, Unsaved> inside;
+  for (const auto& [serial, file] : unsaved_) {
+    if (is_below(file.place, folder)) inside.emplace(serial, file);
+  }
+  Result<void> outcome;
+  for (const auto& [serial, file] : inside) {
+    const std::optional<Entry> stored = WICK_TRY(stored_at(file.place));
+    if (stored && stored->serial == serial) {
+      WICK_TRY(check_is_saved(*stored));
+    } else if (unsaved_.erase(serial) > 0 && !stored && !file.stored) {
+      outcome = refusal_for(file.error);
+    }
+  }
+  return outcome;
 }
 
 void Failures::note(const Error& cause) {

@@ -1,6 +1,7 @@
 // What follows when a draft cannot be published: it is spoiled and goes into the history, and its job fails.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,6 +24,10 @@ class Failures {
   // over a good file. So a file keeps the error until it has other bytes.
   bool has_unsaved(const Entry& file) const { return unsaved_.contains(file.serial); }
   Result<void> check_is_saved(const Entry& stored);
+  // The same for every file below a folder, which may be moved into place as a whole. One that was never
+  // saved is missing, and cannot be removed, so it fails only the first check. `stored_at` blocks.
+  using StoredAt = std::function<Result<std::optional<Entry>>(const Place&)>;
+  Result<void> check_all_are_saved(const Inode& folder, const StoredAt& stored_at);
   void note_saved(const Inode& inode) { unsaved_.erase(inode.entry.serial); }
   // Fails the job for a cause that has spoiled no draft yet.
   void note(const Error& cause);
@@ -44,8 +49,9 @@ class Failures {
  private:
   enum class Output : uint8_t { passes, barred, withheld };
   struct Unsaved {
-    Capability stored;
+    std::optional<Capability> stored;  // Nothing for a new file.
     Error error;
+    Place place;
   };
 
   Client client_;
