@@ -393,7 +393,8 @@ Result<void> Planter::finish(const Bed& bed, Batch names) {
     const auto made = present.find(name.name());
     if (name.kind() == Name::DIRECTORY || (needs_present && made == present.end())) return {};
     if (name.hard_link() != 0 && !made->second.has_link_set) {
-      const std::array identity{name.hard_link(), name.object()};
+      // The names that a job has saved together have an object each.
+      const std::array identity{name.hard_link(), XXH3_64bits(name.content().data(), name.content().size())};
       const uint64_t serial =
           XXH3_64bits_withSeed(identity.data(), sizeof identity, terms_.salt) % INT64_MAX + 1;
       WICK_TRY(inventory_.join_hard_links(bed.directory.object, name.name(), made->second.version, serial));

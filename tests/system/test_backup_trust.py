@@ -1,4 +1,4 @@
-"""What nobody checks of a backup: that a whole one is kept, and that outdated files stay so."""
+"""What nobody checks of a backup: that a whole one is kept, with its outdated marks and hard links."""
 
 from cluster import ClusterTest
 
@@ -35,3 +35,19 @@ class BackupTrust(ClusterTest):
         self.cluster.run("rm", "/shot/stamp")
         bake("true", 0)
         self.assertEqual(self.cluster.text("cat", "/shot/cache"), "new")
+
+    def test_the_hard_links_that_a_job_has_saved_together_come_back_as_such(self):
+        def names_by_inode(folder):
+            listed = self.cluster.text("run", "--cwd", folder, "sh", "-c", "stat -c '%i %n %h' *")
+            files = {}
+            for inode, name, links in map(str.split, listed.splitlines()):
+                files.setdefault(inode, []).append((name, links))
+            return sorted(files.values())
+
+        script = "for n in 1 2 3 4; do echo x > a$n; ln a$n b$n; done"
+        self.cluster.run("mkdir", "/job")
+        self.cluster.run("run", "--cwd=/job", "sh", "-c", script)
+        self.cluster.run("backup", "create", self.vault)
+        self.cluster.run("backup", "restore", self.vault, "--only", "/job", "--to", "/copy")
+        self.assertEqual(names_by_inode("/copy"), [[(f"a{n}", "2"), (f"b{n}", "2")] for n in range(1, 5)])
+        self.assertEqual(self.cluster.json("fsck", "/")["problems"], [])
