@@ -2,10 +2,12 @@
 #include <gmock/gmock.h>
 
 #include "client/connect/admin.h"
+#include "directory/users.h"
 #include "protocol/process_objects.h"
 #include "protocol/run.wick.h"
 #include "run/studio.h"
 #include "wick/files.h"
+#include "wick/quotas.h"
 
 namespace wick::test {
 namespace {
@@ -190,6 +192,40 @@ TEST(Logs, ThatCannotBeSavedFailTheTask) {
         must(studio.jobs().wait(must(Jobs(user).submit(studio.command(printing(50'000))))));
     EXPECT_EQ(result.cause, proto::Ending::NOT_SAVED);
     EXPECT_EQ(result.status, 125);
+  });
+}
+
+TEST(Logs, AreRefusedOnceTheyAreFarOverTheQuotaByThemselves) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    User user(studio.cluster, "ann");
+    must(Quotas(studio.cluster.client()).set_quota({user.home}, 1 << 20, std::nullopt));
+    Jobs jobs(user.client);
+    const auto run = [&](const Body& body) {
+      const Capability job = must(jobs.submit(studio.command(body)));
+      must(jobs.result(job));
+      studio.sleep(3s);
+      return job;
+    };
+    std::vector<Capability> kept;
+    for (int job = 0; job < 5; ++job)
+      EXPECT_EQ(studio.status_of(kept.emplace_back(run(printing(15 << 20)))), 0);
+    const auto space = [&] { return must(Quotas(user.client).space({user.home})).totals->loose_bytes; };
+    const uint64_t before = space();
+
+    const Body slow = [](Execution& each) {
+      for (int piece = 0; piece < 5; ++piece, each.process.work_for(2s)) each.process.print(binary(100'000));
+      return 0;
+    };
+    const JobResult refused = must(jobs.wait(run(slow)));
+    EXPECT_EQ(refused.cause, proto::Ending::NOT_SAVED);
+    EXPECT_THAT(refused.out, testing::EndsWith(binary(100'000).substr(100'000 - kInlineLog)));
+    EXPECT_EQ(space(), before);
+    EXPECT_EQ(studio.status_of(run(printing(kInlineLog))), 0);
+
+    must(object::destroy(user.session->kernel(), kept.front(), user.client.deadline()));
+    EXPECT_TRUE(studio.cluster.eventually([&] { return space() < before; }));
+    studio.sleep(3s);
+    EXPECT_EQ(studio.status_of(run(slow)), 0);
   });
 }
 

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import ClusterTest, eventually
 from mounts import Mount, failing_with, shell
 
 import wick
@@ -129,17 +129,6 @@ class Quotas(ClusterTest):
             eventually(lambda: own.space("/").bytes == 300000 and not is_refused())
             self.cluster.run("destroy", str(job.capability))
             eventually(lambda: own.space("/").bytes == 0)
-
-    @known_bug("a quota counts jobs' logs, but does not refuse them")
-    def test_logs_cannot_take_an_account_ever_further_over(self) -> None:
-        user = f"u{os.urandom(4).hex()}"
-        login = {"WICK_LOGIN": self.cluster.text("user", "add", user)}
-        self.cluster.run("quota", f"/users/{user}", "1M")
-        self.cluster.run("put", "-", "/big", input=bytes(2 << 20), env=login)
-        eventually(lambda: self.cluster.run("put", "-", "/empty", env=login, status=None).returncode != 0)
-        job = self.cluster.text("submit", "--", "head", "-c", "4M", "/dev/zero", env=login, status=None)
-        self.cluster.run("wait", job, status=None)
-        self.assertLess(len(self.cluster.run("logs", job, status=None).stdout), 1 << 20)
 
     def test_python(self) -> None:
         self.system.set_quota(self.tree, 100, files=5)

@@ -98,9 +98,8 @@ Result<proto::FileDescription> FileObjects::create(Call& call, const proto::Uplo
   WICK_TRY(group_.require_room());
   WICK_TRY(salvage_.await_common_keys());
   const uint64_t owner = sequence_of(call.object());
-  // A job's log is kept in any case, since it may be all that says why the job failed.
   const bool is_log = proof.provisional() && call.pass && kind_of(call.pass->object) == ObjectKind::pool_pass;
-  if (!is_log) WICK_TRY(loose_files_.require_room(call, owner));
+  WICK_TRY(loose_files_.require_room(call, owner, is_log ? LooseFiles::Kind::log : LooseFiles::Kind::bare));
   proto::CatalogueCommand command;
   if (is_open(Gate::totals, group_.version())) command.set_owner(owner);
   *command.mutable_create() = WICK_TRY(busy_if_silent(carrier_.admit(proof, call.message.bulk)));

@@ -32,10 +32,11 @@ inline constexpr std::string_view kLooseKeys = "B";
 
 // How one group's catalogue and its directories share that work.
 struct LooseFiles {
+  enum class Kind : uint8_t { bare, log };
+
   std::function<void()> on_change = [] {};  // It must not block.
-  std::function<Result<void>(const Call&, uint64_t account)> require_room = [](const Call&, uint64_t) {
-    return Result<void>();
-  };
+  std::function<Result<void>(const Call&, uint64_t account, Kind)> require_room =
+      [](const Call&, uint64_t, Kind) { return Result<void>(); };
 };
 
 class Catalogue {

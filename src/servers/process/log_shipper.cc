@@ -103,7 +103,10 @@ Result<void> LogShipper::cut_piece(Source& source) {
     proto::Log& log = stream == Stream::out ? *piece.mutable_out() : *piece.mutable_err();
     log.set_size(source.saved.at(index) + text.size());
     log.set_text(text.substr(text.size() - std::min(text.size(), kInlineLog)));
-    if (text.size() > kInlineLog) source.holds.at(index) = WICK_TRY(save_log_as_file(hurried, text, log));
+    if (text.size() <= kInlineLog || source.is_over_quota) continue;
+    Result<std::shared_ptr<void>> hold = save_log_as_file(hurried, text, log);
+    source.is_over_quota = !hold && hold.error().code == Code::over_quota;
+    if (!source.is_over_quota) source.holds.at(index) = WICK_TRY(std::move(hold));
   }
   source.unacknowledged = std::move(piece);
   return {};

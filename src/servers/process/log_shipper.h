@@ -35,6 +35,7 @@ class LogShipper {
     // Sent again unchanged until it is acknowledged, since the run service may already have kept its files.
     std::optional<proto::LogPiece> unacknowledged = {};
     std::array<std::shared_ptr<void>, 2> holds = {};
+    bool is_over_quota = false;  // Only the end of each piece is sent then.
   };
   using Batch = std::vector<std::shared_ptr<Source>>;
 

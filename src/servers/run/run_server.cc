@@ -67,7 +67,9 @@ class PoolService : public proto::PoolService {
       if (ending.cause() == proto::Ending::EXITED && !(is_saved(ending.out()) && is_saved(ending.err()))) {
         // A failure would say that the old versions of its outputs have stayed.
         if (!ending.published()) ending.set_cause(proto::Ending::NOT_SAVED);
-        ending.set_reason("what it printed could not be saved; see `wick status` for full or silent servers");
+        ending.set_reason(
+            "what it printed could not be saved; see `wick status` for full or silent servers, and `wick "
+            "quota /`");
       }
       farm->attempts.end(attempt, std::move(ending));
       farm->attempts.wait_until_recorded(*attempt);

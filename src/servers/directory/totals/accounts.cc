@@ -16,10 +16,12 @@ constexpr int kMostInAReport = 256;
 Accounts::Accounts(NameGroup& names) : names_(names), changes_(names.loop()) {
   LooseFiles& loose = names.catalogue().loose_files(names.id());
   loose.on_change = [this] { changes_.raise(); };
-  loose.require_room = [this](const Call& call, uint64_t account) -> Result<void> {
+  loose.require_room = [this](const Call& call, uint64_t account, LooseFiles::Kind kind) -> Result<void> {
     if (!names_.limits().is_any_tree_full()) return {};
     const uint64_t root = root_of(account, kPatienceOfASave).value_or(0);
-    return root == 0 ? Result<void>() : names_.limits().require_room(call, root);
+    if (root == 0) return {};
+    if (kind == LooseFiles::Kind::log) return names_.limits().require_room_for_log(call, root);
+    return names_.limits().require_room(call, root);
   };
 }
 

@@ -26,6 +26,7 @@ constexpr Duration kFreshEnoughToRefuse = 250ms;
 constexpr int kAncestorsInATurn = 64;
 constexpr size_t kMostRemembered = 1 << 16;
 constexpr size_t kMostRefreshers = 64;
+constexpr uint64_t kSpareForLogs = 64 << 20;
 
 std::string refusal_for(const proto::TreeQuota& quota, const proto::Totals& totals, const std::string& show) {
   const bool by_bytes = quota.has_bytes() && all_bytes(totals) > quota.bytes();
@@ -61,6 +62,14 @@ Result<void> Limits::require_room(const Call& call, uint64_t directory, uint64_t
   if (full->empty()) return {};
   ++names_.loop().counter("quota_refusals_total");
   return fail(is_open(Gate::totals, call.version) ? Code::over_quota : Code::no_space, full->begin()->second);
+}
+
+Result<void> Limits::require_room_for_log(const Call& call, uint64_t directory) {
+  const auto refuses = [&](const auto& tree) {
+    return news_[group_of(tree.first)].refusing_logs.contains(tree.first);
+  };
+  const auto full = full_trees_over(directory, Duration::max());
+  return full && std::ranges::any_of(*full, refuses) ? require_room(call, directory) : Result<void>();
 }
 
 Result<std::map<uint64_t, std::string>> Limits::full_trees_over(uint64_t directory, Duration age) {
@@ -246,7 +255,10 @@ Result<proto::LimitsNews> Limits::own_news() {
     proto::LimitsNews::FullTree& tree = *news.add_full();
     tree.set_directory(directory);
     tree.set_refusal(WICK_TRY(names_.group().query([&](View& view) -> Result<std::string> {
-      return refusal_for(limits.quota(), whole_of(read_tally(view, directory)),
+      const proto::Totals totals = whole_of(read_tally(view, directory));
+      const uint64_t unspared = totals.loose_bytes() - std::min(totals.loose_bytes(), kSpareForLogs);
+      tree.set_refuses_logs(limits.quota().has_bytes() && unspared > limits.quota().bytes());
+      return refusal_for(limits.quota(), totals,
                          find_directory(view, directory).value_or(stored::Directory()).show());
     })));
     if (news.full_size() % kAncestorsInATurn == 0) names_.loop().yield();
@@ -294,8 +306,10 @@ void Limits::take(const proto::LimitsNews& news) {
   const Duration shortest = shortest_retention();
   News heard{
       .full = {}, .shortest_retention = Duration(news.shortest_retention()), .heard = names_.loop().now()};
-  for (const proto::LimitsNews::FullTree& tree : news.full())
+  for (const proto::LimitsNews::FullTree& tree : news.full()) {
     heard.full.emplace(tree.directory(), tree.refusal());
+    if (tree.refuses_logs()) heard.refusing_logs.insert(tree.directory());
+  }
   if (heard.shortest_retention > 0s || news_[news.group()].shortest_retention > 0s) remembered_.clear();
   news_[news.group()] = std::move(heard);
   if (shortest_retention() < shortest) names_.want_sweep();

@@ -24,6 +24,9 @@ class Limits {
   bool is_any_tree_full() const;
   // For a change that adds to the directory. A move passes if it comes from within the full tree.
   Result<void> require_room(const Call& call, uint64_t directory, uint64_t from = 0);
+  // A job's log may be all that says why it failed. So it is refused only if the tree's logs and bare files
+  // are well over the quota by themselves.
+  Result<void> require_room_for_log(const Call& call, uint64_t directory);
   // That of the nearest tree which has its own. It asks the groups on the way, or fails.
   Result<std::optional<Duration>> retention_of(uint64_t directory);
   // For a move by a caller without `d`, who could otherwise end history early by way of a scratch folder.
@@ -46,6 +49,7 @@ class Limits {
  private:
   struct News {
     std::unordered_map<uint64_t, std::string> full;
+    std::set<uint64_t> refusing_logs = {};
     Duration shortest_retention{};
     Instant heard;
   };
