@@ -12,6 +12,13 @@
 
 **Cost.** One round trip for each reply during which the job used a lock.
 
-**Open.** A service with a login of its own replies past its mount.
+**With a login of its own** a service replies past its mount, so that case stayed open until 0.6.0. The mount now reports each lock on a pipe before the taker has it, and the service asks the servers itself.
+That costs two reads of an empty pipe for each call and mount.
 
-**Test.** `UnderALock` in `tests/system/test_replaced_instances.py`. It stages the loss, and not the mixed read.
+| Option that lost | Why |
+| --- | --- |
+| Asking the mount before each reply | A stopped mount would stop a service that never uses it |
+| The notes in `/dev/shm` that commands read | They go at the unlock, which usually comes before the reply. A job cannot see them |
+| Failing a reply if the port's lease has lapsed meanwhile | It misses a stopped mount, and fails handlers that took no lock |
+
+**Test.** `UnderALock` and `WithALoginOfItsOwn` in `tests/system/test_replaced_instances.py`. They stage the loss, and not the mixed read.

@@ -1,4 +1,4 @@
-// How a service with a login of its own has a mount carry its instance's fence.
+// How a service with a login of its own has a mount carry its instance's fence, and report its locks.
 #pragma once
 
 #include <linux/ioctl.h>
@@ -22,5 +22,15 @@ struct InstanceNews {
 
 // An `ioctl` on any file or folder of a mount.
 inline constexpr unsigned kTellOfInstance = _IOW('W', 0xc8, InstanceNews);
+
+// Each holder of a claim is reported by itself.
+struct LockReport {
+  uint64_t claim = 0;
+  uint64_t is_taken = 0;  // Otherwise the holder has let go.
+};
+
+// Likewise, with the caller's descriptor for the writing end of a pipe. The mount opens that too, and writes
+// a `LockReport` for the locks that the caller has now, and for all that it or its descendants take.
+inline constexpr unsigned kReportLocks = _IOW('W', 0xc9, int);
 
 }  // namespace wick

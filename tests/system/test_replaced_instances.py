@@ -86,6 +86,25 @@ print(service.capability(), flush=True)
 service.serve(handle)
 """
 
+# Operation 1 takes and gives up a lock more often than a pipe has room for, and then waits for operation 2.
+MANY_LOCKS = """
+import fcntl, threading, wick
+told = threading.Event()
+def handle(object, rights, op, payload):
+    if op == 2:
+        told.set()
+        return b""
+    with open("turn") as turn:
+        for how in 2100 * [fcntl.LOCK_SH, fcntl.LOCK_UN]:
+            fcntl.flock(turn, how)
+    print("held", flush=True)
+    told.wait()
+    return b"answer"
+service = wick.Service(wick.connect(), "many.key")
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
 # Operation 1 waits for a job, which saves once there is a file `go`.
 SUBMIT = """
 import wick
@@ -175,18 +194,36 @@ class WithALoginOfItsOwn(MountTest):
         self.assertEqual(old.stdout.readline(), "held\n")
         return service, held
 
-    @known_bug("a handler that has lost its lock still answers")
     def test_a_handler_that_has_lost_its_lock_gives_no_answer(self):
         (self.b / "turn").touch()
+        for program in (LOCK, LOCK.replace("LOCK_EX", "LOCK_SH").replace("locking.key", "sharing.key")):
+            mount, folder = self.new_mount("w0")
+            service, held = self.hold(program, folder)
+            mount.process.send_signal(signal.SIGSTOP)
+            try:
+                shell("flock turn true", self.b)
+            finally:
+                mount.process.send_signal(signal.SIGCONT)
+            with contextlib.suppress(wick.OutcomeUnknown):
+                self.w.call(service, 2)
+            self.assertIsInstance(held.exception(), wick.OutcomeUnknown)
+
+            def answer(service=service):
+                with contextlib.suppress(wick.OutcomeUnknown):
+                    return self.w.call(service, 3)
+            self.assertEqual(eventually(answer), b"answer")
+
+    def test_one_that_has_handed_it_over_answers_though_the_mount_has_stopped(self):
+        (self.b / "turn").touch()
         mount, folder = self.new_mount("w0")
-        service, held = self.hold(LOCK, folder)
+        service, held = self.hold(MANY_LOCKS, folder)
+        shell("flock turn true", self.b)
         mount.process.send_signal(signal.SIGSTOP)
         try:
-            shell("flock turn true", self.b)
+            self.w.call(service, 2)
+            self.assertEqual(held.result(), b"answer")
         finally:
             mount.process.send_signal(signal.SIGCONT)
-        self.w.call(service, 2)
-        self.assertIsInstance(held.exception(), wick.OutcomeUnknown)
 
     @known_bug("a job that a replaced instance has submitted is not fenced")
     def test_a_replaced_handlers_job_changes_nothing(self):
@@ -202,10 +239,19 @@ class WithALoginOfItsOwn(MountTest):
 
 class UnderALock(WithPython):
     def test_a_handler_that_has_lost_its_lock_gives_no_answer(self):
+        self.lose_lock(LOCK, service=True)
+
+    def test_nor_does_one_with_a_login_of_its_own(self):
+        self.cluster.configure(jobs_may_use_network=True)
+        self.cluster.run("put", self.cluster.dir / "login.toml", "/software/login.toml")
+        self.lose_lock(LOCK.replace("locking.key", "own.key"), service=True, network=True,
+                       env={"WICK_LOGIN": "login.toml"})
+
+    def lose_lock(self, program, **options):
         w = self.enterContext(wick.connect(self.cluster.dir, timeout=120))
         turn = self.enterContext(contextlib.closing(Mount(self.cluster, "w0"))).path / "software/turn"
         turn.touch()
-        job = w.submit([PYTHON, "-Bc", LOCK], "/software", service=True)
+        job = w.submit([PYTHON, "-Bc", program], "/software", **options)
         self.addCleanup(job.kill)
         service = eventually(job.logs).split()[0].decode()
 

@@ -23,17 +23,19 @@ LockWatch::~LockWatch() {
 
 // Every name group knows of a revocation before the lock goes to another, so any one can be asked. A lease
 // would not do, since a lost attempt's locks go at once.
-Result<void> LockWatch::confirm(Instant deadline) const {
-  if (!claimant_) return {};
-  const std::set<uint64_t> used = *used_;
-  for (auto next = used.begin(); next != used.end();) {
+Result<void> confirm_locks(Session& session, const std::set<uint64_t>& claims, Instant deadline) {
+  for (auto next = claims.begin(); next != claims.end();) {
     proto::ClaimIds request;
-    while (next != used.end() && request.ids_size() < kMostAtOnce) request.add_ids(*next++);
-    const Port port = WICK_TRY(session_.locator().group_port(kFirstNameGroup, deadline));
-    const auto reply = WICK_TRY(proto::ClaimsStub(session_.kernel()).confirm({port}, request, {deadline}));
+    while (next != claims.end() && request.ids_size() < kMostAtOnce) request.add_ids(*next++);
+    const Port port = WICK_TRY(session.locator().group_port(kFirstNameGroup, deadline));
+    const auto reply = WICK_TRY(proto::ClaimsStub(session.kernel()).confirm({port}, request, {deadline}));
     if (!reply.revoked().empty()) return fail(revoked_lock(reply.revoked(0)));
   }
   return {};
+}
+
+Result<void> LockWatch::confirm(Instant deadline) const {
+  return claimant_ ? confirm_locks(session_, std::set(*used_), deadline) : Result<void>();
 }
 
 }  // namespace wick

@@ -10,6 +10,9 @@
 
 namespace wick {
 
+// `fenced` if one of those claims has been revoked. Blocks, unless there are none.
+Result<void> confirm_locks(Session& session, const std::set<uint64_t>& claims, Instant deadline);
+
 class LockWatch {
  public:
   // With no claimant there are no locks.
@@ -17,7 +20,6 @@ class LockWatch {
   LockWatch(const LockWatch&) = delete;
   ~LockWatch();
 
-  // `fenced` if one has been revoked. Blocks, but only if any was used.
   Result<void> confirm(Instant deadline) const;
 
  private:

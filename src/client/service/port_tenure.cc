@@ -52,7 +52,7 @@ Result<void> PortTenure::take() {
   // A predecessor may share this session or job, whose other changes must outlast its fence.
   InstanceFences::of(client_).add(fence());
   for_handlers_->add(fence());
-  tell_mounts(client_, InstanceNews::Kind::took_port, fence());
+  tell_mounts(client_, InstanceNews::Kind::took_port, fence(), &mount_locks_);
   if (has_own_process(client_)) note_ = note_instance(client_.login, fence());
   for (uint64_t first = 0;;) {
     const proto::GenerationPage found = WICK_TRY(page(first, 0));
@@ -131,6 +131,7 @@ void PortTenure::release() {
 // A job's mount may send what a handler wrote long afterwards, so a job keeps a fence that may have been
 // raised.
 void PortTenure::take_fence_off() {
+  mount_locks_.stop();
   note_.reset();
   for_handlers_->remove(fence());
   if (is_released_ || !has_served_ || !client_.login.gate) InstanceFences::of(client_).remove(fence());

@@ -11,6 +11,7 @@
 
 #include "client/connect/instance_notes.h"
 #include "client/names/instance_fences.h"
+#include "client/service/mount_locks.h"
 #include "platform/clock_stops.h"
 #include "protocol/locate.wick.h"
 #include "wick/session.h"
@@ -34,6 +35,7 @@ class PortTenure final : public Generations {
   // Once no handler runs: the client's changes are its own again.
   void take_fence_off();
   const std::shared_ptr<InstanceFences>& for_handlers() const { return for_handlers_; }
+  MountLocks& mount_locks() { return mount_locks_; }
 
   // Safe from any system thread.
   bool held() const { return client_.session.loop().now() < lease_ends_.load(); }
@@ -69,6 +71,7 @@ class PortTenure final : public Generations {
   proto::Tenure tenure_;
   std::shared_ptr<InstanceFences> for_handlers_ = std::make_shared<InstanceFences>();
   std::unique_ptr<Note> note_;
+  MountLocks mount_locks_{client_.session};
   Instant predecessor_ends_ = kNever;
   std::optional<Instant> handlers_end_;  // None if they cannot be fenced.
   bool is_released_ = false;

@@ -260,10 +260,11 @@ class LeasedService final : public UserService {
     if (!tenure_.held()) return fail(Code::not_here);
     if (!admitted) return fail(admitted.error());
     const LockWatch locks(session_, gate_ ? gate_->claimant.lock() : nullptr);
+    const MountLocks::Watch on_mounts(tenure_.mount_locks());
     Result<Message> reply = run_handler(run, call);
-    if (gate_ && (reply || reply.error().code == Code::handler_failed)) {
+    if (reply || reply.error().code == Code::handler_failed) {
       const Instant deadline = session_.loop().now() + kPatienceWithGate;
-      Result<void> passed = gate_->pass(deadline);
+      Result<void> passed = gate_ ? gate_->pass(deadline) : on_mounts.confirm(deadline);
       if (passed) passed = locks.confirm(deadline);
       if (!passed)
         reply = fail(Code::outcome_unknown,

@@ -259,6 +259,10 @@ Result<void> hear_of_instance(Tree& tree, Request& request, const InodeRef& /*an
   return {};
 }
 
+Result<void> report_locks(Tree& tree, Request& request, const InodeRef& /*any*/, int descriptor) {
+  return tree.locks.add_listener(request, descriptor);
+}
+
 void on_init(void* owner, fuse_conn_info* connection) {
   // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Privacy`
   // looks at it.
@@ -548,6 +552,10 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     if (InstanceNews news; call == kTellOfInstance && size == sizeof news) {
       std::memcpy(&news, input, sizeof news);
       return start_even_if_fenced(raw, hear_of_instance, inode_at(raw, id), news);
+    }
+    if (int descriptor = 0; call == kReportLocks && size == sizeof descriptor) {
+      std::memcpy(&descriptor, input, sizeof descriptor);
+      return start_even_if_fenced(raw, report_locks, inode_at(raw, id), descriptor);
     }
     if (call == kSaveEverything) return start(raw, save_everything);
     if (call == kConfirmLocks) return start_even_if_fenced(raw, confirm_locks, inode_at(raw, id));

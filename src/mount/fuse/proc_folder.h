@@ -72,6 +72,21 @@ class ProcFolder {
     return device_at(descriptor_.get(), fmt::format("{}/{}", process, link));
   }
 
+  // Opens the same nameless pipe, for writes that do not block. This process may have more authority than
+  // that one, so nothing else is opened.
+  Descriptor pipe_written_by(pid_t process, int descriptor) const {
+    const std::string link = fmt::format("{}/fd/{}", process, descriptor);
+    const Descriptor found(openat(descriptor_.get(), link.c_str(), O_PATH | O_CLOEXEC));
+    const std::string own = fmt::format("/proc/thread-self/fd/{}", found.get());
+    const std::string info = read(process, fmt::format("fdinfo/{}", descriptor));
+    std::array<char, PATH_MAX + 1> name = {};
+    std::ignore = readlink(own.c_str(), name.data(), PATH_MAX);
+    if (name.data() != fmt::format("pipe:[{}]", field(info, "ino")) ||
+        (field(info, "flags", 8) & O_ACCMODE) != O_WRONLY)
+      return {};
+    return Descriptor(open(own.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+  }
+
   // The string at that address of the process's memory.
   std::string string_at(pid_t process, uint64_t address) const {
     const Descriptor memory(

@@ -19,6 +19,7 @@
 #include "mount/fuse/request.h"
 #include "mount/locks/deadlocks.h"
 #include "mount/locks/heirs.h"
+#include "mount/locks/lock_listeners.h"
 
 namespace wick::mount {
 
@@ -45,6 +46,8 @@ class Locks {
   Result<void> test(Request& request, const InodeRef& inode, const LockCall& call);
   // For `kConfirmLocks`. In an outage, a lock that is not known to be lost stands.
   Result<void> confirm(Request& request, const Inode& inode);
+  // For `kReportLocks`.
+  Result<void> add_listener(Request& request, int descriptor);
 
   // Each runs the rest of Linux's request, and then ends the locks that go with it. A close of any
   // descriptor ends its process's `fcntl` locks, and a release ends those that were taken through the handle.
@@ -77,6 +80,7 @@ class Locks {
     std::map<pid_t, std::shared_ptr<LockNote>> notes =
         {};                                       // For each taker, while it has an exclusive range.
     std::optional<Error> dropped = std::nullopt;  // Why what it wrote under the lock will not be published.
+    ReportedUses reported = {};
   };
   // Its processes are fenced until its handles have been released.
   struct LostHolder : Holder {
@@ -133,6 +137,7 @@ class Locks {
 
   Tree& tree_;
   Deadlocks deadlocks_;
+  LockListeners listeners_;
   std::map<Key, File> files_;
   std::list<LostHolder> lost_;
   bool has_warned_ = false;

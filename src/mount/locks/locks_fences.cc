@@ -180,4 +180,18 @@ Result<void> Locks::confirm(Request& request, const Inode& inode) {
   return {};
 }
 
+Result<void> Locks::add_listener(Request& request, int descriptor) {
+  const std::shared_ptr<LockListener> listener = WICK_TRY(listeners_.add(request.thread(), descriptor));
+  for (const File& file : files_ | std::views::values) {
+    for (Holder& holder : file->holders | std::views::values) {
+      // It may have inherited an ancestor's lock.
+      if (holder.covers(tree_.processes, listener->process()))
+        holder.reported[listener.get()] = std::make_shared<LockListener::Use>(listener, file->lock.claim());
+      listeners_.report(holder.process, file->lock.claim(), holder.reported);
+    }
+  }
+  request.answer_with(fuse_ioctl_out{});
+  return {};
+}
+
 }  // namespace wick::mount
