@@ -143,7 +143,6 @@ class LostAttempts(MountTest):
         done = self.job(step, "--output=out", "--retries=1", status=None)
         self.assertEqual(done.returncode, 0)
 
-    @known_bug("a copy of a symlink, with its time, passes for the old one")
     def test_nor_if_it_has_renamed_a_copy_of_the_symlink_into_place(self):
         shell("echo old > v0; ln -s v0 out", self.a)
         done = self.job("mv out bak; cp -a bak new; mv new out; [ $WICK_ATTEMPT = 2 ]", "--output=out",

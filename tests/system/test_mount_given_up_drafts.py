@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
 from test_mount_locks import Holder
 
@@ -144,6 +144,16 @@ class GivenUpDrafts(MountTest):
         with failing_with(self, errno.EDQUOT):
             os.rename(self.a / "temporary", self.a / "result")
         os.rename(self.a / "temporary", self.a / "result")
+
+    @known_bug("another machine can rename a file whose save has failed")
+    def test_so_is_another_machines_rename(self):
+        name = self.new_name()
+        (self.a / name).touch()
+        self.fill()
+        writer = self.holder(self.a, f"f = open('{name}', 'wb', 0); f.write(b'new')")
+        self.assertEqual(writer("f.close()"), "EDQUOT")
+        self.make_room()
+        self.assertRaises(OSError, os.rename, self.b / name, self.b / "result")
 
     def test_a_childs_close_does_not_end_a_log_that_has_no_room(self):
         (self.a / "log").write_text("first\n")

@@ -13,6 +13,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMarksAtOnce = 16;
+constexpr size_t kMostSymlinks = 1 << 16;
 constexpr Duration kPatienceAfterFailure = 2s;
 
 // Whether the draft is that version, or an edit of it. A symlink has no object, and keeps its time when it is
@@ -30,6 +31,11 @@ void DroppedOutputs::note(const Place& output, bool has_old_version, bool now) {
   known.place = output;
   known.has_old_version |= has_old_version;
   known.changed |= now;
+}
+
+void DroppedOutputs::note_new_symlink(const Inode& symlink) {
+  if (!tree_.outputs.empty() && symlink.entry.serial != 0 && new_symlinks_.size() < kMostSymlinks)
+    new_symlinks_.insert(symlink.entry.serial);
 }
 
 bool DroppedOutputs::has_changed(const Output& output) const {
@@ -96,7 +102,7 @@ Result<void> DroppedOutputs::check_afresh(std::span<const InodeRef> held) {
   for (const InodeRef& draft : held) {
     const Place place = {draft->parent, draft->entry.name};
     // A journal is as good as its database.
-    if (tree_.outputs.is_journal(place.name)) continue;
+    if (tree_.outputs.is_journal(place.name) || new_symlinks_.contains(draft->entry.serial)) continue;
     const auto known = outputs_.find(place.key());
     const std::optional<Entry> old = tree_.first_looks.first_seen(place);
     if (known == outputs_.end() || !old || old->version == 0 || !rests_on(*draft, *old)) continue;

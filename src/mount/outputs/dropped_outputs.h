@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "mount/files/inodes.h"
@@ -19,6 +20,8 @@ class DroppedOutputs {
 
   // For an output that may be about to change. With `now`, it counts as changed already.
   void note(const Place& output, bool has_old_version, bool now);
+  // A symlink that this task has made is a new version, even with an old one's target and time.
+  void note_new_symlink(const Inode& symlink);
   // Whether the name had the mark before this task could give it one. Blocks.
   Result<bool> was_outdated(const Place& output);
   // Fails if one of these held drafts is its name's outdated version, or an edit of that. Blocks.
@@ -45,6 +48,7 @@ class DroppedOutputs {
 
   Tree& tree_;
   std::map<PlaceKey, Output> outputs_;
+  std::set<uint64_t> new_symlinks_;  // Their serials.
   bool others_changed_ = false;
   Semaphore turn_;
 };
