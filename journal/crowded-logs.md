@@ -17,6 +17,6 @@ Each append is a conditional save of the whole file, so of all that start from o
 
 **Not built.** One save for a whole queue would pass 500 lines a second, but a change carries one attempt's fence and one login, so a fenced task's line could land. An append at the servers needs a new command, and files that can be joined there.
 
-**What is left.** A log takes one line for each lookup, read and commit in a row, however many write to it. Beyond that, tasks wait their turns in `close`. Workstations, and processors with one slot, race as before.
+**What is left.** A log takes one line for each lookup, read and commit in a row, however many write to it. Beyond that, tasks wait their turns in `close`: the outside test now saves 6,000 lines in 40 s, where it wants 8,000. Workstations, and processors with one slot, race as before.
 
 **Tests.** `tests/system/test_crowded_logs.py` counts the tries. `test_a_job_whose_frames_share_a_log_can_be_killed` there is slow, and has the full size.

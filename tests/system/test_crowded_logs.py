@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import ClusterTest, eventually, slow
+from cluster import ClusterTest, eventually, known_bug, slow
 
 TASKS, LINES = 32, 5
 
@@ -38,11 +38,22 @@ class CrowdedLogs(ClusterTest):
     def test_several_processors_save_each_line_once_and_in_its_tasks_order(self):
         self.append_together(processors=4)
 
-    @slow
-    def test_a_job_whose_frames_share_a_log_can_be_killed(self):
+    def run_a_thousand(self):
+        """Gives the number of lines that were saved in 40 s, of 20,000."""
         cluster = self.new_cluster().up(processors=16, slots=64)
         cluster.run("mkdir", "/shot")
         script = "while :; do echo frame {frame} >> log; sleep 2; done"
         job = cluster.text("submit", "--cwd=/shot", "--frames=1-1000", "--", "sh", "-ec", script)
         time.sleep(40)
+        lines = cluster.text("cat", "shot/log").count("frame")
         cluster.run("kill", job)
+        return lines
+
+    @slow
+    def test_a_job_whose_frames_share_a_log_can_be_killed(self):
+        self.run_a_thousand()
+
+    @slow
+    @known_bug("a shared log takes one append at a time")
+    def test_its_frames_have_half_the_rate_of_separate_logs(self):
+        self.assertGreater(self.run_a_thousand(), 9000)
