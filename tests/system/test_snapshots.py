@@ -259,6 +259,12 @@ class Snapshots(MountTest):
         with contextlib.closing(sqlite3.connect(self.b / "assets.db")) as database:
             self.assertEqual(database.execute("select x from t").fetchall(), [(1,)])
 
+    def test_any_other_growing_file_leaves_no_prefixes_to_fill_a_quota(self):
+        with open(self.a / "cache", "w+") as cache:
+            for _ in range(5):
+                self.grow(cache)
+        self.assertEqual([past for past in self.w.history(f"{self.name}/cache") if past.size > 0], [])
+
     def removed_from_show(self, show):
         """Gives a folder that was reserved, below one that has been removed, and an artist's login."""
         published = f"/shows/{show}/assets/published"
