@@ -144,5 +144,9 @@ class Changes(ClusterTest):
             w.save(f"{inbox}/frame{number}", b"x")
             w.rename(f"{inbox}/frame{number}", f"{outbox}/frame{number}")
             w.save(f"{inbox}/gone{number}", b"")
-        last = {change.path: place for place, change in enumerate(w.changes(inbox))}
+        changes = list(w.changes("/film"))
+        last = {change.path: place for place, change in enumerate(changes)}
         self.assertEqual([n for n in numbers if last[f"{inbox}/frame{n}"] > last[f"{inbox}/gone{n}"]], [])
+        # Other folders' changes are merged by time.
+        times = {change.path: change.time_ns for change in changes}
+        self.assertEqual([n for n in numbers if times[f"{inbox}/frame{n}"] > times[f"{inbox}/gone{n}"]], [])

@@ -116,6 +116,7 @@ class PageReader {
       if (Change* change = add(*ending, name, entry, past.ended_at(), past.wall_time(), past.ended_by())) {
         change->set_entry_version(version);
         change->set_held_at(past.held_at());
+        if (past.held_time() != 0) change->set_time(past.held_time());
         if (past.has_removed_kind()) change->set_kind(past.removed_kind());
       }
     }

@@ -61,6 +61,7 @@ void Entries::record(uint64_t directory, std::string_view name, const stored::En
   if (end.step != nullptr) {
     if (end.step->has_by()) *past.mutable_ended_by() = end.step->by();
     past.set_held_at(end.step->remove().held_at());
+    past.set_held_time(end.step->remove().held_time());
     past.set_tidied(end.step->remove().tidies());
     past.set_moved_to(end.step->remove().moved_to());
     past.set_renamed(has_kinds_of_change(format_) && end.step->remove().renamed());

@@ -137,8 +137,10 @@ Result<void> Steps::hold(Step& step) {
   // The caller may be answered before the step is finished, and may then ask for the time.
   if (!step.name().empty()) subject.directory.set_modified(transaction_.wall_time());
   // It may also change another name, which must then be listed after this one.
-  if (step.has_remove() && has_kinds_of_change(format_))
+  if (step.has_remove() && has_kinds_of_change(format_)) {
     step.mutable_remove()->set_held_at(versions_.after(0));
+    step.mutable_remove()->set_held_time(transaction_.wall_time());
+  }
   store(step, subject);
   return {};
 }
