@@ -2,6 +2,7 @@
 #include "client/names/fence_check.h"
 #include "client/names/fences.h"
 #include "directory/name_space.h"
+#include "wick/jobs.h"
 #include "wick/snapshots.h"
 
 namespace wick::test {
@@ -58,6 +59,19 @@ TEST(FencedCallers, AFenceThatComesAfterTheCheckStillStopsThem) {
         EXPECT_EQ(must(Snapshots(cluster.client()).list({tree})).snapshots.size(), 1);
       },
       {.workstations = 1});
+}
+
+TEST(FencedCallers, SoItDoesIfTheyRevokeAJob) {
+  Code outcome{};
+  with_names(
+      [&](SimCluster& cluster, NameSpace&) {
+        const Capability job = must(Jobs(cluster.client()).submit(Command{{"true"}}));
+        outcome = outcome_when_overtaken(
+            cluster, 1, [&](Client& client) { return code_of(Names(client).revoke({job})); });
+      },
+      {.workstations = 1});
+  if (outcome == Code()) GTEST_SKIP() << "expected failure: only the name groups know of fences";
+  EXPECT_EQ(outcome, Code::fenced);
 }
 
 TEST(FencedCallers, ARevocationThatAFenceOvertakesEndsNoShares) {

@@ -230,6 +230,28 @@ class Grants(ClusterTest):
         with open(home / "shared/empty/frame", "w"):
             self.assertIn("being created", self.cluster.error("rm", f"{self.tree}/empty"))
 
+    def second_share(self) -> Path:
+        """Gives the guest's mount, in which shared/empty is also /empty."""
+        self.cluster.run("mkdir", f"{self.tree}/empty")
+        self.as_guest("ln", self.cluster.text("cap", "restrict", f"{self.tree}/empty", "rw"), "/empty")
+        return self.mount()
+
+    def test_so_it_does_after_another_share_of_that_is_lost(self) -> None:
+        home = self.second_share()
+        with open(home / "empty/frame", "w"):
+            shell("echo > test; rm test", home / "shared/empty")
+            self.revoke()
+            self.assertIn("being created", self.cluster.error("rm", f"{self.tree}/empty"))
+
+    @known_bug("a new file keeps its folder only by the share through which it was made")
+    def test_even_if_it_was_made_through_the_lost_one(self) -> None:
+        home = self.second_share()
+        with contextlib.suppress(OSError), open(home / "shared/empty/frame", "w"):
+            os.listdir(home / "empty")
+            self.revoke()
+            removal = self.cluster.run("rm", f"{self.tree}/empty", status=None)
+        self.assertNotEqual(removal.returncode, 0)
+
     @known_bug("a name that was linked from behind one's own link ends when that directory is revoked")
     def test_a_users_own_link_outlasts_their_revocation(self) -> None:
         for words in ("mkdir /work", "put - /work/a", "ln /work /short", "ln /short/a /work/b",

@@ -40,11 +40,9 @@ std::set<uint64_t> OccupiedDirectories::with_new_files(bool unless_claimed) cons
 }
 
 Result<std::shared_ptr<void>> OccupiedDirectories::enter(const Capability& directory) {
-  OccupancyRef& known = occupied_[directory.object];
+  OccupancyRef& known = occupied_[{directory.object, directory.grant}];
   if (!known) known = std::make_shared<Occupancy>(loop_, directory);
   const OccupancyRef occupancy = known;
-  // A claim ends with the grant through which it was taken, and its holder is not told.
-  if (occupancy->directory.grant != directory.grant) occupancy->stands = false;
   occupancy->directory = directory;
   occupancy->kept_until = loop_.now() + kKeptIdle;
   occupancy->refused = false;
@@ -68,7 +66,7 @@ Result<Entry> OccupiedDirectories::make_directory(const Target& target, uint32_t
   Entry made = WICK_TRY(mkdir_with_claim(tree_.client, target, {}, mode, *occupancy->claim, terms)).entry;
   occupancy->directory = made.capability;
   occupancy->kept_until = loop_.now() + kKeptUnused;
-  occupied_.emplace(made.capability.object, occupancy);
+  occupied_.emplace(std::pair(made.capability.object, made.capability.grant), occupancy);
   start_upkeep();
   return made;
 }
@@ -155,15 +153,15 @@ void OccupiedDirectories::keep_up() {
     const bool crowded = occupied_.size() > kMostKeptIdle;
     std::vector<OccupancyRef> wanted;
     std::vector<OccupancyRef> idle;
-    for (const auto& [object, occupancy] : occupied_) {
-      if (needed.contains(object) || occupancy->entering > 0) {
+    for (const OccupancyRef& occupancy : occupied_ | std::views::values) {
+      if (needed.contains(occupancy->directory.object) || occupancy->entering > 0) {
         occupancy->kept_until = loop_.now() + kKeptIdle;
         if (!occupancy->stands && !occupancy->refused) wanted.push_back(occupancy);
       } else if (crowded || !occupancy->stands || occupancy->kept_until < loop_.now()) {
         idle.push_back(occupancy);
       }
     }
-    for (const OccupancyRef& each : idle) occupied_.erase(each->directory.object);
+    for (const OccupancyRef& each : idle) occupied_.erase({each->directory.object, each->directory.grant});
     idle.clear();
     take_all(std::move(wanted));
   }

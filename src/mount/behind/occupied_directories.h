@@ -56,7 +56,8 @@ class OccupiedDirectories {
 
   Tree& tree_;
   Loop& loop_;
-  std::map<uint64_t, OccupancyRef> occupied_;  // By object.
+  // A claim ends with the grant through which it was taken, and its holder is not told. So each has its own.
+  std::map<std::pair<uint64_t, GrantId>, OccupancyRef> occupied_;
   bool ended_ = false;
   Threads upkeep_;
 };
