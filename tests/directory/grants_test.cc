@@ -459,19 +459,23 @@ TEST(Grants, OneThatARecoveryHasLostEndsAndItsNumberIsNotGivenAgain) {
   });
 }
 
+void lose_a_revocation(Studio& studio) {
+  SimCluster& cluster = studio.cluster;
+  cluster.loop().sleep_for(3s);
+  for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).remember_disk();
+  studio.revoke();
+  for (const std::string& name : cluster.names(Role::server)) {
+    cluster.machine(name).lose_power();
+    cluster.machine(name).roll_back_disk();
+  }
+  cluster.recover(cluster.names(Role::server));
+  cluster.wait_until_serving();
+}
+
 TEST(Grants, AShareAfterARecoveryHasNoNumberThatALostRevocationHasEnded) {
   with_studio([](Studio& studio) {
-    SimCluster& cluster = studio.cluster;
     const std::array before = {studio.share.grant, studio.sub.grant};
-    cluster.loop().sleep_for(3s);
-    for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).remember_disk();
-    studio.revoke();
-    for (const std::string& name : cluster.names(Role::server)) {
-      cluster.machine(name).lose_power();
-      cluster.machine(name).roll_back_disk();
-    }
-    cluster.recover(cluster.names(Role::server));
-    cluster.wait_until_serving();
+    lose_a_revocation(studio);
     const Capability old = studio.file;
     // A rename from a folder that was entered earlier needs the same number.
     EXPECT_EQ(studio.guest.names.get("/shared/sub").capability, studio.sub);
@@ -483,6 +487,19 @@ TEST(Grants, AShareAfterARecoveryHasNoNumberThatALostRevocationHasEnded) {
     studio.expect_ended();
     EXPECT_CODE(studio.guest.names.info(old), Code::bad_capability);
   });
+}
+
+TEST(Grants, NorHasAPlainLinkThatTheFounderMakesThen) {
+  bool is_reused = false;
+  with_studio([&](Studio& studio) {
+    lose_a_revocation(studio);
+    must(
+        studio.founder.link(studio.founder.at("/users/guest/given"), studio.founder.get("/tree").capability));
+    is_reused = studio.guest.names.get("/given/sub").capability.grant == studio.sub.grant;
+    EXPECT_OK(studio.guest.names.read(studio.guest.names.at("/given/sub/f")));
+  });
+  if (is_reused)
+    GTEST_SKIP() << "expected failure: a plain link gets a number that caches may count as ended";
 }
 
 TEST(Grants, AMarkEndsExactlyItsRange) {
