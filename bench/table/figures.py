@@ -69,6 +69,30 @@ class Span:
         return sum(self.totals[state] for state in ("user", "nice", "system", "irq", "softirq"))
 
 
+@dataclass
+class Echo:
+    """The seconds that it waited on its way there and back, beyond the least that those two machines saw."""
+
+    sender: int
+    receiver: int
+    at: float
+    there: float
+    back: float
+
+
+def echoes_of(machine: Record) -> list[Echo]:
+    """Lost echoes wait for ever."""
+    echoes = []
+    for receiver in {each[0] for each in machine.get("echoes", [])}:
+        times = [(at, *(math.inf if way is None else way for way in ways))
+                 for to, at, *ways in machine["echoes"] if to == receiver]
+        _, least_there, least_back = (min(column) for column in zip(*times))
+        if least_there < math.inf:
+            echoes += [Echo(machine["index"], receiver, at, there - least_there, back - least_back)
+                       for at, there, back in times]
+    return echoes
+
+
 class Run:
     def __init__(self, folder: Path, name: str) -> None:
         self.machines, self.hardware = load(folder, name), load(folder, "hardware")
@@ -87,6 +111,8 @@ class Run:
             frame["attempt"] = attempts.pop(frame["name"], None)
             frame["machine"] = frame["attempt"] and self.machine_of.get(frame["attempt"]["node"])
         self.short_attempts = list(attempts.values())
+        self.echoes = [echo for each in self.machines.values() for echo in echoes_of(each)]
+        self.new_leaders = sorted(at for each in self.machines.values() for at, _ in each.get("led", []))
 
     def of_role(self, role: str) -> list[Record]:
         return [each for each in self.machines.values() if each["role"] == role]

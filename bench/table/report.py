@@ -11,7 +11,7 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any
 
-from figures import Record, Run, Span, added, bytes_read, end_of, percentile
+from figures import Echo, Record, Run, Span, added, bytes_read, end_of, percentile
 
 ROLES = ("server", "processor", "workstation")
 PERCENTS = (50, 90, 99, 100)
@@ -59,7 +59,8 @@ def hardware(run: Run) -> None:
 def outcomes(run: Run) -> bool:
     """Returns whether every answer was right."""
     frames = Counter(frame["outcome"] for frame in run.frames)
-    print(f"{len(run.machines)} of {run.options['count']} machines reported. Frames: {dict(frames)}.")
+    print(f"{len(run.machines)} of {run.options['count']} machines reported. Frames: {dict(frames)}. "
+          f"New leaders: {len(run.new_leaders)}.")
     for name, done in (("jobs_per_minute", "overhead"), ("calls_per_second", "call_latency")):
         offered, failed = (sum(each[name][key] for each in run.shorts) for key in ("offered", "failed"))
         print(f"{name}: {offered:,.0f} offered; {sum(each[done]['count'] for each in run.shorts):,} right, "
@@ -184,6 +185,37 @@ def machines(run: Run) -> None:
     table([f"Up to the 90%, at {run.nine_tenths() - run.start:.0f} s: mean; most", *ROLES], rows)
 
 
+def queues(run: Run) -> None:
+    """Between two servers an echo meets only their queues. Those from other machines meet theirs too."""
+    ended, servers = run.nine_tenths(), run.options["servers"]
+    echoes = [echo for echo in run.echoes if run.start <= echo.at < ended]
+
+    def cells(some: list[Echo]) -> list[str]:
+        came = [echo for echo in some if echo.there < math.inf]
+        ways = ([echo.there for echo in came], [echo.back for echo in came])
+        return [*("; ".join(text(each * 1e3) for each in spread(way)[:3]) for way in ways),
+                share(len(some) - len(came), len(some))]
+
+    head = ["There, ms: p50; p90; p99", "Back", "Lost"]
+    table(["Echoes' waits, up to the 90%", *head], [
+        ["To servers, with no load", *cells([echo for echo in run.echoes if echo.receiver < servers
+                                             and run.start - 10 <= echo.at < run.start - 2])],
+        ["Between servers", *cells([echo for echo in echoes if max(echo.sender, echo.receiver) < servers])],
+        ["From others to servers", *cells([echo for echo in echoes
+                                           if echo.receiver < servers <= echo.sender])],
+        ["Among the others", *cells([echo for echo in echoes
+                                     if min(echo.sender, echo.receiver) >= servers])]])
+    rows = []
+    for server in run.of_role("server"):
+        span, index = Span.of(server, run.start, ended), server["index"]
+        ways = (max(rate for name, rate in span.totals.items() if name.endswith(way)) / 1e6
+                for way in (" bytes in", " bytes out"))
+        rows.append([server["nodes"][0], *cells([echo for echo in echoes if echo.receiver == index]), *ways,
+                     run.hardware[index]["bytes in"] / 1e6, share(span.totals["stolen"], server["cores"]),
+                     len(server.get("led", []))])
+    table(["Echoes to", *head, "MB/s in", "Out", "Probed", "Stolen", "Became a leader"], rows)
+
+
 def waits(run: Run) -> None:
     threads: Counter[str] = Counter()
     for frame in run.frames:
@@ -252,9 +284,14 @@ def timeline(run: Run, step: int) -> None:
             sum(frame.get("began", math.inf) <= at + step < frame.get("shaded", 0) for frame in run.frames),
             sum(frame["due"] <= at + step < frame.get("began", frame["returned"]) for frame in run.frames),
             percentile((run.overhead(frame) for frame in run.frames if at <= frame["due"] < at + step), 50),
-            percentile((float(max(each)) for each in calls if any(each)), 50)])
+            percentile((float(max(each)) for each in calls if any(each)), 50),
+            "; ".join(text(each * 1e3) for each in spread(
+                echo.there + echo.back for echo in run.echoes if at <= echo.at < at + step
+                and echo.receiver < run.options["servers"] and echo.there < math.inf)[:3]),
+            sum(at <= each < at + step for each in run.new_leaders)])
     table(["From, s", "Tiles, GB/s", "Frames running", "Queued", "Overhead of those launched, p50 s",
-           "The median machine's longest call, ms"], rows)
+           "The median machine's longest call, ms", "Echoes to servers wait, ms: p50; p90; p99",
+           "New leaders"], rows)
 
 
 def counters(run: Run) -> None:
@@ -281,6 +318,7 @@ def main() -> None:
             phases(run)
         requests(run)
         machines(run)
+        queues(run)
         waits(run)
         if sum("began" in frame and bool(frame["machine"]) for frame in run.frames) > 1:
             the_last(run)

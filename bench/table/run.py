@@ -5,16 +5,20 @@ Every machine gets the same commands but for its index, and writes its figures f
 """
 
 import argparse
+import contextlib
 import json
 import lzma
 import os
+import re
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -124,13 +128,37 @@ def traces(options: argparse.Namespace, start: int) -> list[dict[str, Any]]:
             for job, trace in zip(jobs, traced) if trace]
 
 
+def times_of_leading(server: str, start: int) -> list[tuple[float, str]]:
+    """When that server has become a group's leader since the start, by its log."""
+    log = Path(os.environ["WICK_DIR"], "nodes", server, "log").read_text(errors="replace")
+    led = [(datetime.fromisoformat(at).timestamp(), group)
+           for at, group in re.findall(r"^\[(.+?)\] .* leads (\S+) from index", log, re.MULTILINE)]
+    return [each for each in led if each[0] >= start]
+
+
+@contextlib.contextmanager
+def echoing(options: argparse.Namespace, nodes: list[dict[str, Any]],
+            figures: dict[str, Any]) -> Iterator[None]:
+    """Times the way to each server, and to one other machine of processors. It needs a process of its own."""
+    others = options.servers + options.desks
+    other = others + (options.index + 1 - others) % (options.count - others)
+    hosts = {node["name"]: node["address"].partition(":")[0] for node in nodes}
+    asked = {hosts[nodes_of(index, options)[0][1]]: index for index in (*range(options.servers), other)
+             if index != options.index}
+    with subprocess.Popen([sys.executable, Path(__file__).with_name("echo.py"), *asked],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as echo:
+        yield
+        figures["echoes"] = [[asked[host], *times] for host, *times in json.loads(echo.communicate()[0])]
+
+
 def measure(options: argparse.Namespace) -> None:
     """One run. The desks launch the jobs, all but the servers make calls, and each machine watches itself."""
     if options.cold and options.role == "processor":
         run(WICK, "down")
         run(WICK, "node", "start", "--timeout=3m", *options.nodes)
     start = agree_on_start(options)
-    own = [node for node in ask("status", "--all")["nodes"] if node["name"] in options.nodes]
+    nodes = ask("status", "--all")["nodes"]
+    own = [node for node in nodes if node["name"] in options.nodes]
     settings = {name: value for name, value in vars(options).items() if isinstance(value, int | float | str)}
     figures: dict[str, Any] = {"start": start, "options": settings, "leads": own[0].get("leads", [])}
     dies = options.kill_after and "run" in figures["leads"]
@@ -151,7 +179,8 @@ def measure(options: argparse.Namespace) -> None:
         answers = ask("status", "--counters") or {}
         return {name: answers.get(name) for name in options.nodes}
 
-    with ThreadPoolExecutor() as threads, Meter({node["pid"] for node in own}) as meter:
+    with (ThreadPoolExecutor() as threads, Meter({node["pid"] for node in own}) as meter,
+          echoing(options, nodes, figures)):
         short = threads.submit(short_jobs_and_calls, options, start) if options.role != "server" else None
         heavy = threads.submit(heavy_frames, options, start) if options.role == "workstation" else None
         time.sleep(max(0, start - 2 - time.time()))
@@ -164,6 +193,8 @@ def measure(options: argparse.Namespace) -> None:
             await_file(f"{frames.TOP}/runs/{options.name}/ended{desk}", options.patience + LONGEST_WAIT)
     figures.update({"counters after": counters(), "traces": traces(options, start) if heavy else [],
                     "samples": [sample for sample in meter.samples if sample["at"] > start - 0.5]})
+    if options.role == "server":
+        figures["led"] = times_of_leading(options.nodes[0], start)
     write_figures(options, options.name, figures)
     if dies:
         run(WICK, "node", "start", "--timeout=3m", *options.nodes)
