@@ -40,6 +40,10 @@ struct Tuning {
   Duration most_for_backlog = 400ms;
   // The most that a long outage adds, at the end of which all clients come at once.
   Duration most_after_outage = 100ms;
+  // A queue this deep, which outlasts a passing crowd, would only be lengthened by repeats.
+  Duration deep_queue = 100ms;
+  Duration passing_crowd = 500ms;
+  Duration most_for_lasting_queue = 1s;
   // Without budget a request is still repeated, but too seldom to add to an overload.
   Duration unbudgeted_retry_gap = 10ms;
   // How long the wait of a server's last call is taken to foretell the next one's.

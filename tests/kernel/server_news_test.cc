@@ -21,6 +21,35 @@ TEST(ServerNews, AServerThatIsBehindGetsEachRareCallOnce) {
   rig.run();
 }
 
+TEST(ServerNews, ALastingQueueBeforeAServerIsNotFedWithRepeats) {
+  Rig rig;
+  rig.add_client({address_of(rig.add_server())}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    const auto call_often = [&](int times, Threads& threads) {
+      for (; times > 0; --times, loop.sleep_for(20ms))
+        threads.spawn([&] { EXPECT_TRUE(client.call("", Resend::harmless)); });
+    };
+    Threads threads(loop);
+    call_often(50, threads);
+    rig.world->network().delay = 300ms;
+    call_often(100, threads);
+    const int64_t before = loop.counter("kernel_retransmissions_total");
+    call_often(100, threads);
+    EXPECT_EQ(loop.counter("kernel_retransmissions_total") - before, 0);
+
+    rig.world->network().delay = 500us;
+    threads.join();
+    EXPECT_TRUE(client.call("", Resend::harmless));
+    rig.world->network().loss = 1;
+    Timer mend(loop, [&] { rig.world->network().loss = 0; });
+    const Instant began = loop.now();
+    mend.start(began + 1ms);
+    EXPECT_TRUE(client.call("", Resend::harmless));
+    EXPECT_LT((loop.now() - began) / 1ms, 150);
+  });
+  rig.run();
+}
+
 TEST(ServerNews, OneLateAnswerDoesNotMakeTheNextLossCostMuch) {
   Rig rig;
   rig.add_client({address_of(rig.add_server())}, [&](Client& client) {

@@ -167,9 +167,12 @@ Duration ClientChannel::time_for_answer(Instant now) const {
 }
 
 Duration ClientChannel::time_until_lost(Instant now) const {
-  // A server that stays behind asks for gaps. Any other delay was a passing crowd, or this process's own.
+  // A server that stays behind asks for gaps. Any other delay, until it has lasted, is taken for a passing
+  // crowd or this process's own.
   const Duration most = pacer_.paced() ? tuning().most_for_backlog : tuning().most_after_outage;
-  return std::max(time_for_answer(now), std::min(patience(now), most));
+  const Duration lasting = endpoint().favours(peer()) ? 0ns : state_.server_news.lasting_queue(peer(), now);
+  return std::max({time_for_answer(now), std::min(patience(now), most),
+                   std::min(2 * lasting, tuning().most_for_lasting_queue)});
 }
 
 Duration ClientChannel::time_for_reply(const Exchange& exchange, Instant now) const {

@@ -19,6 +19,8 @@ class ServerNews {
   // An answer has spent `delay` in queues, on a channel that opened at `opened`.
   void on_answer(Address server, std::optional<Address> via, Instant opened, Duration delay, Instant now) {
     Entry& entry = entry_of(server);
+    if (entry.delay < tuning_.deep_queue || now - entry.answered_at >= tuning_.overload_memory)
+      entry.deep_since = now;
     entry.via = via;
     entry.delay = delay;
     entry.answered_at = now;
@@ -55,12 +57,23 @@ class ServerNews {
     return behind ? std::min(2 * entry.delay, tuning_.most_for_backlog) : 0ns;
   }
 
+  // The delay of a deep queue that every answer has met for some time, or else 0. It may lie in front of the
+  // server's socket, where the server cannot see it and so asks for no gaps.
+  Duration lasting_queue(Address server, Instant now) const {
+    const Entry& entry = entries_[bucket(server)];
+    const bool lasts = entry.server == server && entry.delay >= tuning_.deep_queue &&
+                       entry.answered_at - entry.deep_since >= tuning_.passing_crowd &&
+                       now - entry.answered_at < tuning_.overload_memory;
+    return lasts ? entry.delay : 0ns;
+  }
+
  private:
   struct Entry {
     Address server;
     std::optional<Address> via = std::nullopt;
     Duration delay{};
     Instant answered_at{};
+    Instant deep_since{};
     Instant forgotten_to = Instant::min();
   };
 
