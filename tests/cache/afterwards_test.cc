@@ -90,5 +90,35 @@ TEST(Afterwards, AReplyThatARevocationOvertakesLeavesNoVerdict) {
   });
 }
 
+TEST(Afterwards, ChecksShareTheRenewalOfALapsedLease) {
+  with_names([](SimCluster& cluster, NameSpace& other) {
+    const Capability top = other.make("/a/b/top");
+    cluster.on("w0", [&](Client& user) {
+      MountModel mount(user);
+      const Client& client = mount.client();
+      Loop& loop = client.session.loop();
+      NameSpace own(client);
+      std::vector<Capability> files(100);
+      for (size_t each = 0; each < files.size(); ++each)
+        files[each] = must(own.write({top, {std::to_string(each)}}, "text")).capability;
+      const Capability revoked = must(own.write({top, {"revoked"}}, "text")).capability;
+      loop.sleep_for(2s);
+      must(other.revoke({revoked}));
+      ASSERT_TRUE(client.session.permits().known(revoked));
+
+      cluster.world().network().delay = 20ms;
+      const int64_t calls = loop.counter("kernel_calls_total");
+      Threads threads(loop);
+      threads.spawn([&] { EXPECT_CODE(check(client, revoked), Code::bad_capability); });
+      for (const Capability& file : files) {
+        threads.spawn([&] { EXPECT_OK(check(client, file)); });
+        loop.sleep_for(100us);
+      }
+      threads.join();
+      EXPECT_LT(loop.counter("kernel_calls_total") - calls, 20);
+    });
+  });
+}
+
 }  // namespace
 }  // namespace wick::test

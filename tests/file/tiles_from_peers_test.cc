@@ -1,5 +1,7 @@
 // Tiles that the holder's map shows at a peer are taken from there, with no call to the holder.
 #include "client/files/file_cache.h"
+#include "client/leases/leases.h"
+#include "client/leases/permits.h"
 #include "file/file_testing.h"
 #include "support/seeds.h"
 
@@ -50,6 +52,35 @@ TEST_P(TilesFromPeers, NeedNoHolderWhichStillHearsWhoHasThem) {
     const int64_t served = total("file_bytes_served_total");
     read("w2", 0, kTiles / 2);
     EXPECT_LT(total("file_bytes_served_total") - served, 5 * kTile);
+  });
+}
+
+TEST_P(TilesFromPeers, RenewNoLeasesThatTheyDoNotNeed) {
+  cluster_.run([&] {
+    prepare();
+    const auto group = [](const Saved& saved) { return group_of(saved.file.capability.object); };
+    Saved other = saved_;
+    for (int tries = 0; tries < 100 && group(other) == group(saved_); ++tries)
+      other = save(cluster_.client(), tries, 100);
+    const GroupId idle = group(other);
+    ASSERT_NE(idle, group(saved_));
+    for (const char* node : {"w0", "w1"}) {
+      cluster_.on(node, [&](Client& client) {
+        const std::shared_ptr<void> wanted = client.session.leases().want();
+        must(client.session.permits().check(other.file.capability, ObjectKind::file, kRead, kNever));
+        ASSERT_GT(client.session.leases().ends(idle), client.session.loop().now());
+      });
+    }
+    cluster_.loop().sleep_for(1s);
+    const Instant began = cluster_.loop().now();
+    read("w1", 4, kTiles);
+    EXPECT_GT(total("file_reads_without_holder_total"), kTiles / 2);
+    const Duration took = cluster_.loop().now() - began;
+    for (const char* node : {"w0", "w1"}) {
+      cluster_.on(node, [&](Client& client) {
+        EXPECT_LT(client.session.leases().ends(idle), client.session.loop().now() - took) << node;
+      });
+    }
   });
 }
 

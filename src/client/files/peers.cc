@@ -69,7 +69,7 @@ void Peers::note_taken(size_t bytes) { ration_.earn(kGivenForEachTaken * bytes, 
 bool Peers::may_serve(const std::optional<Capability>& pass, const OpenFile& file) {
   Permits& permits = session_.permits();
   const Instant deadline = session_.loop().now() + kVerdictPatience;
-  const std::shared_ptr<void> leases_wanted = session_.leases().expect_use();
+  const std::shared_ptr<void> leases_wanted = session_.leases().want();
   return pass && parallel_for(session_.loop(), 2, 2, [&](size_t which) {
            return which == 0 ? permits.check(file.capability, ObjectKind::file, kRead, deadline)
                              : permits.check_visitor(*pass, port(), deadline,

@@ -133,7 +133,7 @@ class Pool::Search {
     const Duration patience = std::clamp(2 * pool_.peer_time_.at(loop_.now()), kLeastWaitForAGuess,
                                          pool_.holders_.read_patience().for_bytes(0));
     const Instant until = std::min(loop_.now() + patience, read_.deadline());
-    const std::shared_ptr<void> leases_wanted = pool_.session_.leases().expect_use();
+    const std::shared_ptr<void> leases_wanted = pool_.session_.leases().want();
     // A guess that is given up would otherwise never show how slow peers have become.
     const Finally timed([&] {
       if (!guessed_ && loop_.now() >= until) pool_.peer_time_.add(patience, loop_.now());

@@ -42,7 +42,7 @@ Result<Bytes> get_part(const Client& client, const OpenFile& file, uint64_t chun
   if (part.begin == read.begin && !is_miss) {
     // Without a lease, each read of a stream would wait for a verdict, however far ahead its bytes had come.
     const bool is_stream = wanted.end > read.end + kChunkSize;
-    const std::shared_ptr<void> expected = is_stream ? client.session.leases().expect_use() : nullptr;
+    const std::shared_ptr<void> expected = is_stream ? client.session.leases().want() : nullptr;
     WICK_TRY(check(client, file.capability));
   }
   const Extent asked = is_miss ? wanted.within(Extent::of_chunk(chunk)) : part;

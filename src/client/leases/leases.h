@@ -51,7 +51,9 @@ class Leases {
   void forget(uint64_t object, std::string_view name);
   void stop() { threads_.cancel(); }
 
-  // Until the result is destroyed, leases are always worth taking. Renews those that have run out, at once.
+  // Until the result is destroyed, leases are always worth taking.
+  std::shared_ptr<void> want() { return expectation_; }
+  // The same, and it counts as a use of every group's lease. That is too dear for a path that is often taken.
   std::shared_ptr<void> expect_use();
   // Leases are always worth taking, and run on for this long after their last use.
   void keep_for(Duration linger) { linger_ = linger; }

@@ -125,8 +125,12 @@ class LeasedPermits final : public Permits, public LeasedCache {
   Result<void> judge(const Capability& capability, Instant deadline) {
     const GroupId group = group_of(capability.object);
     const bool lease = leases_.worth_taking();
-    if (known(capability) && (lease ? leases_.use(group) : leases_.ends(group)) > session_.loop().now())
-      return {};
+    if (known(capability)) {
+      if ((lease ? leases_.use(group) : leases_.ends(group)) > session_.loop().now()) return {};
+      // All checks share one renewal. A call for each would bury a leader just when it is late.
+      if (lease) WICK_TRY(leases_.catch_up(group, deadline));
+      if (lease && known(capability)) return {};
+    }
     return ask(capability, lease, deadline);
   }
 
