@@ -20,3 +20,6 @@ A first attempt left out the job's second file. It missed 2 times in 31, probabl
 **Cause.** A sanitized restore uses over a second of processor time before it gets to new work, and got under 2 ms in each step. So a run took 600 to 800 steps, against 70 to 140 in the plain build.
 
 **Fix.** A sanitized step is 12 ms. The limit and the assertions are the same. With 15 ms a run took 75 to 162 steps, and the last was caught 4 steps before it wrote the logins, against 6 in the plain build.
+
+Longer steps in the plain build showed a second race. One step could pass two of the test's goals, so that the next run was killed as it started. Its request for the restore's reservation
+was presumably still waiting for the last run's to lapse, and was granted after its death. The run after that said "another such restore is running". A goal that has been passed is now skipped.

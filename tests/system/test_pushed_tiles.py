@@ -75,10 +75,10 @@ class PushedTiles(FramesTest):
         return ask
 
     def start_follower(self, has_the_tiles=False):
-        """Two other frames have read all the tiles, and it has read 150.
+        """Two other frames have read all the tiles, and it has read 150 and been pushed more.
 
         Pushes go only into refused windows, and a tile lies in the window of the 227th before it. A node that
-        has the tiles guesses further ahead than that, so its first pushes may come later.
+        has the tiles guesses further ahead than that, so it may have to read on for its first pushes.
         """
         leaders = [self.start_frame() for _ in range(3 if has_the_tiles else 2)]
         for leader in leaders:
@@ -88,8 +88,14 @@ class PushedTiles(FramesTest):
         pushed = self.count("prefetch_tiles_pushed_total")
         ask = self.start_mapper()
         self.assertEqual(ask("tiles(texture, 0, 150)"), tiles_of(self.data, 0, 150))
-        if not has_the_tiles:
-            eventually(lambda: self.count("prefetch_tiles_pushed_total") > pushed + 10)
+
+        def was_pushed_some():
+            return self.count("prefetch_tiles_pushed_total") > pushed + 10
+
+        for first in range(150, 450, 30):
+            if has_the_tiles and not was_pushed_some():
+                ask(f"tiles(texture, {first}, {first + 30})")
+        eventually(was_pushed_some)
         return ask
 
     def test_a_scan_of_such_a_mapping_is_not_read_page_by_page(self):

@@ -275,6 +275,7 @@ class Released(ClusterTest):
         w.rename("/new/shared", "/log/0/shared")
         w.destroy(w.create(b"bare"))
         self.assertEqual(cluster.text("run", "--cwd", "/log/0/shared", "--", "cat", "file"), "then")
+        cluster.run("export", "/mounted")
         self.assertEqual(cluster.json("status")["protocol"], 6)
 
     def test_852477c7_with_a_log_that_only_one_server_had_applied(self) -> None:
