@@ -222,6 +222,38 @@ TEST(RemakingCases, ARestoreDoesNotEmptyAFolderThatHasTakenItsParentsName) {
   });
 }
 
+TEST(RemakingCases, ARestoreDoesNotEmptyAFolderWhoseParentLeftTheTreeFirst) {
+  for (const bool is_forgotten : {false, true}) {
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      must(names.write({names.make("/shot/pkg/v1"), {"1"}}, "plate"));
+      const int64_t time = mark_time(cluster);
+      must(names.rename(names.at("/shot"), names.at("/old")));
+      must(names.rename(names.at("/old/pkg"), names.at("/pkg")));
+      must(names.rename(names.at("/pkg/v1"), names.at("/shot")));
+      if (is_forgotten) must(names.forget(names.at("/old/pkg")));
+      const Picture hoisted = must(picture_of(names, "/shot"));
+      EXPECT_CODE(trees::restore_at(names.client(), names.at("/shot"), time, {}), Code::version_conflict);
+      EXPECT_EQ(must(picture_of(names, "/shot")), hoisted);
+    });
+  }
+}
+
+TEST(RemakingCases, ARestoreFillsANewTopAndSparesWhatCameBackFromAFolderThatLeft) {
+  for (const std::string folder : {"/shot", "/shot/new/deep"}) {
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      must(names.write({names.make("/shot/pkg/v1"), {"1"}}, "plate"));
+      must(names.write(names.at("/shot/notes"), "notes"));
+      const int64_t time = mark_time(cluster);
+      must(names.rename(names.at("/shot"), names.at("/old")));
+      must(names.rename(names.at("/old/pkg"), names.at("/pkg")));
+      must(names.rename(names.at("/pkg/v1"), {names.make(folder), {"v1"}}));
+      EXPECT_FALSE(trees::restore_at(names.client(), names.at("/shot"), time, {}));
+      EXPECT_TRUE(names.lookup(names.at("/shot/notes"))) << folder;
+      EXPECT_TRUE(names.lookup(names.at(folder + "/v1/1"))) << folder;
+    });
+  }
+}
+
 TEST(RemakingCases, ARestoreFollowsNoLinkInAFolderThatHasBeenSwapped) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     must(names.link({names.make("/live"), {"shot"}}, names.make("/old")));

@@ -62,6 +62,13 @@ class TreeAtTime {
     });
   }
 
+  // Whether the directory may have been below a name whose past is unknown. If it was empty then, all that it
+  // has now has come since, and `spare_strays` keeps what may be the tree's.
+  bool may_have_had(const Capability& folder) const {
+    const Directory& directory = directories_.at(folder.object);
+    return has_lost_moves_ && (!directory.known.empty() || !directory.gaps.empty());
+  }
+
   // What has come by a move of which the history has no first half may be from a name that stays as it is.
   // Removing it would leave the tree with neither name.
   Result<std::set<PlaceOfName>> spare_strays() {
@@ -356,6 +363,11 @@ Result<RolledBack> trees::restore_at(const Client& client, const Target& tree, i
   if (is_in_place && past.had(top.present->capability))
     return fail(Code::version_conflict,
                 "this directory was inside the one that had its name then; move it back there first");
+  if (is_in_place && !top.present->capability.same_object(past_top) &&
+      past.may_have_had(top.present->capability))
+    return fail(Code::version_conflict,
+                "another directory had this name then, and this one may have been in a part of it that has "
+                "been moved out or forgotten; move that back, or restore to a new name");
   if (!top.is_sure && WICK_TRY(past(past_top)).entries.empty())
     return fail(Code::not_found, "the history has no such directory at that time, so nothing was changed");
   if (!top.is_sure && !tree.names.empty() && options.remark)
