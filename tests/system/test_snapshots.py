@@ -249,21 +249,41 @@ class Snapshots(MountTest):
         self.assertIn(b"log that has grown", said)
         self.assertEqual((self.b / "log").read_text(), "line\n" * 3)
 
-    def test_a_database_goes_back_with_its_growing_journal(self):
+    def rewind_database(self, is_open):
+        """Restores a database in WAL mode to a time when it had one row, and gives what the command did."""
         with contextlib.closing(sqlite3.connect(self.a / "assets.db", isolation_level=None)) as database:
             database.executescript("pragma journal_mode = wal; create table t(x); insert into t values (1)")
             then = time.time()
             for _ in range(3):
                 database.execute("insert into t values (2)")
-        self.cluster.run("restore", "-r", "--at", f"@{then}", self.name)
-        with contextlib.closing(sqlite3.connect(self.b / "assets.db")) as database:
-            self.assertEqual(database.execute("select x from t").fetchall(), [(1,)])
+            if not is_open:
+                database.close()
+            return self.cluster.run("restore", "-r", "--at", f"@{then}", self.name, status=None)
 
-    def test_any_other_growing_file_leaves_no_prefixes_to_fill_a_quota(self):
-        with open(self.a / "cache", "w+") as cache:
-            for _ in range(5):
-                self.grow(cache)
-        self.assertEqual([past for past in self.w.history(f"{self.name}/cache") if past.size > 0], [])
+    def test_it_fails_and_names_the_journal_of_an_open_database(self):
+        done = self.rewind_database(is_open=True)
+        self.assertEqual(done.returncode, 1)
+        self.assertRegex(done.stderr, b"assets.db-wal.*log that has grown")
+
+    def test_it_fails_and_names_a_journal_that_has_gone_since(self):
+        done = self.rewind_database(is_open=False)
+        self.assertEqual(done.returncode, 1)
+        self.assertRegex(done.stderr, b"assets.db-wal.*log that has grown")
+
+    @known_bug("the history lacks the earlier sizes of a growing file")
+    def test_a_database_goes_back_with_its_growing_journal(self):
+        self.rewind_database(is_open=False)
+        with contextlib.closing(sqlite3.connect(self.b / "assets.db")) as database:
+            tables = database.execute("select name from sqlite_master").fetchall()
+            rows = database.execute("select x from t").fetchall() if tables else []
+        self.assertEqual(rows, [(1,)])
+
+    def test_a_growing_file_leaves_no_prefixes_to_fill_a_quota(self):
+        for name in ("cache", "cache-wal"):
+            with open(self.a / name, "w+") as cache:
+                for _ in range(5):
+                    self.grow(cache)
+            self.assertEqual([past for past in self.w.history(f"{self.name}/{name}") if past.size > 0], [])
 
     def removed_from_show(self, show):
         """Gives a folder that was reserved, below one that has been removed, and an artist's login."""

@@ -24,12 +24,8 @@ std::unexpected<Error> changed_elsewhere() {
 }
 
 // The version whose place in the history a save takes, or 0. Any other may be the last good `fsync`.
-uint64_t outgrown(const Inode& inode, uint64_t base) {
-  // A database's journal grows too, but each of its sizes belongs with one state of the database.
-  const std::string& name = inode.entry.name;
-  const Writing& writing = *inode.writing;
-  const bool is_journal = writing.is_mappable && (name.ends_with("-wal") || name.ends_with("-journal"));
-  return writing.has_been_saved && !is_journal && writing.changes().only_grow() ? base : 0;
+uint64_t outgrown(const Writing& writing, uint64_t base) {
+  return writing.has_been_saved && writing.changes().only_grow() ? base : 0;
 }
 
 NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
@@ -44,7 +40,7 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
                          .links = inode.entry.links,
                          .changed = inode.entry.changed,
                          .interim = writing.is_log || (writing.handles > 0 && !writing.closing),
-                         .outgrows = outgrown(inode, inode.entry.version),
+                         .outgrows = outgrown(writing, inode.entry.version),
                          .builds_on = writing.builds_on_name() && !is_only_touched,
                          .settles = writing.settles,
                          .is_output = writing.is_output};
@@ -375,7 +371,7 @@ Result<void> Publisher::save_replayed(Inode& inode, const std::optional<Entry>& 
                          .reservation = writing.reservation.get(),
                          .serial = serial,
                          .interim = true,
-                         .outgrows = changes.only_append() ? outgrown(inode, version_of(current)) : 0,
+                         .outgrows = changes.only_append() ? outgrown(writing, version_of(current)) : 0,
                          .rewrite = Rewrite{.base = current ? current->capability.object : 0,
                                             .new_serial = serial,
                                             .keeps_mode = !inode.mode_set,
