@@ -74,8 +74,8 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
     if (frame.type == FrameType::turn_tracer) turn_tracer = frame.total;
     if (frame.type == FrameType::receipt || frame.type == FrameType::turn_receipt) {
       LinkTurns& turns = frame.type == FrameType::receipt ? endpoint_.link_turns() : endpoint_.intake_turns();
-      turns.on_receipt({id_, frame.total, frame.wait + endpoint_.socket().waited(),
-                        round_trip_.shortest_ever(), 1 - std::min(frame.index, 100U) / 100.0});
+      turns.on_receipt({id_, frame.total, frame.wait + endpoint_.socket().waited(), round_trip_.path(),
+                        1 - std::min(frame.index, 100U) / 100.0});
     }
     if (frame.type == FrameType::fits && outflow_) outflow_->on_fits(frame.total);
     if (frame.is_bulk()) note_chunk(frame);
@@ -119,7 +119,11 @@ bool ChannelEnd::takes_turns() const {
 bool ChannelEnd::may_burst(LinkTurns::Sender& sender, bool has_little) {
   if (!takes_turns()) return true;
   LinkTurns& turns = endpoint_.link_turns();
-  if (!turns.admits(sender, has_little)) return false;
+  const bool was_waiting = sender.is_linked();
+  if (!turns.admits(sender, has_little)) {
+    if (!was_waiting) add_tracer(FrameType::tracer, turns.link().probe(id_, round_trip_.path(), now()));
+    return false;
+  }
   add_tracer(FrameType::tracer, turns.link().before_burst(id_, now()));
   burst_began_ = next_packet_;
   return true;

@@ -54,7 +54,12 @@ class RoundTrip {
     estimate_.add(sample);
     // The shortest creeps up, in case the path has got longer.
     shortest_ = samples_ == 0 ? sample : std::min(sample, shortest_ + shortest_ / 64 + 1us);
-    shortest_ever_ = samples_ == 0 ? sample : std::min(sample, shortest_ever_);
+    if (samples_ == 0 || now >= path_lapses_) {
+      path_ = std::min(sample, std::exchange(next_path_, sample));
+      path_lapses_ = now + kPathMemory;
+    }
+    path_ = std::min(path_, sample);
+    next_path_ = std::min(next_path_, sample);
     samples_ = std::min(samples_ + 1, kEnoughSamples);
     sampled_at_ = now;
     lasting_ = std::min(sample, std::exchange(last_, sample));
@@ -83,7 +88,8 @@ class RoundTrip {
     guess_ = std::min(round_trip * 5 / 4 + kLeastMargin + kKeyExchange, kMostGuessed);
   }
   Duration shortest() const { return shortest_; }
-  Duration shortest_ever() const { return shortest_ever_; }
+  // The shortest of the last seconds. It does not creep, and so does not follow a queue.
+  Duration path() const { return path_; }
   // A few samples may all be from a burst.
   Duration surely_needed() const {
     return samples_ < kEnoughSamples ? std::min(shortest_, kMostGuessed) : shortest_;
@@ -102,12 +108,15 @@ class RoundTrip {
   static constexpr Duration kLeastMargin = 400us;
   static constexpr Duration kShortestHalfLife = 5ms;
   static constexpr Duration kLongestHalfLife = 50ms;
+  static constexpr Duration kPathMemory = 10s;
   static constexpr int kEnoughSamples = 32;
 
   Duration guess_ = kMostGuessed;
   Estimate estimate_;
   Duration shortest_{};
-  Duration shortest_ever_{};
+  Duration path_{};
+  Duration next_path_ = Duration::max();
+  Instant path_lapses_;
   Duration last_{};
   Duration lasting_{};
   int samples_ = 0;

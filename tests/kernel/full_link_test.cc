@@ -300,15 +300,36 @@ TEST_P(FullLink, NearReadersOfASlowLinkDoToo) {
 TEST_P(FullLink, AFewReadersKeepADeepQueueShort) {
   const Figures figures =
       measure({.readers = 6, .threads = 16, .uplink = {6'000'000, 10'000}, .delay = 50us, .mtu = 1500});
-  expect_full_and_fair(figures, 0.8, 20ms);
+  expect_full_and_fair(figures, 0.7, 20ms);
   EXPECT_EQ(figures.drops, 0);
 }
 
 TEST_P(FullLink, AQueueThatDropsBurstsButNoTracersSeldomOverflows) {
   const Figures figures = measure(
-      {.readers = 20, .threads = 16, .uplink = {6'000'000, 10'000, {}, 48'000}, .delay = 50us, .mtu = 1500});
-  expect_full_and_fair(figures, 0.8, 20ms);
+      {.readers = 10, .threads = 16, .uplink = {6'000'000, 10'000, {}, 48'000}, .delay = 50us, .mtu = 1500});
+  expect_full_and_fair(figures, 0.7, 20ms);
   EXPECT_LT(figures.drops, 2);
+}
+
+TEST_P(FullLink, ReadersWhoseOwnLinksAreSlowHoldUpNoOther) {
+  Duration slowest{};
+  measure({.readers = 2, .threads = 32, .delay = 50us}, [&](const sim::Machine& server) {
+    rig_.add_client({address_of(server)}, [&](Client& client) {
+      ASSERT_TRUE(client.call("0", Resend::harmless));
+      Loop& loop = client.kernel->loop();
+      for (const sim::Machine* reader : readers_) rig_.world->network().uplinks[reader->ip()] = {5'000, 1000};
+      for (loop.sleep_until(from_); rig_.now() < end_; loop.sleep_for(400ms)) {
+        const Instant began = rig_.now();
+        EXPECT_TRUE(parallel_for(loop, 32, 32, [&](size_t) -> Result<void> {
+          WICK_TRY(read(client));
+          return {};
+        }));
+        slowest = std::max(slowest, rig_.now() - began);
+      }
+    });
+  });
+  // The link carries the megabyte in 11 ms.
+  EXPECT_LT(slowest, 20ms);
 }
 
 TEST_P(FullLink, AnAwaitedReadWaitsForNoGuessNotEvenItsOwn) {

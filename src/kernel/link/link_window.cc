@@ -12,14 +12,15 @@ constexpr Duration kQueueAllowance = 1500us;
 // A loose window aims at three of the path's round trips and this. A receipt is late after two and half of
 // this, which is more than any channel's own window aims at.
 constexpr Duration kLooseAllowance = 20ms;
+// Receivers whose paths differ by less than this count as equally far.
+constexpr Duration kSameDistance = 8ms;
 constexpr int64_t kSmallestLoose = 2 * kMaxBurstBytes;
 // A loose window knows no path's own loss, which is never as much as this.
 constexpr double kLeastOfASoundBurst = 2.0 / 3;
 // Channels' own windows have had this long to end a queue.
 constexpr Duration kLastingTrouble = 300ms;
 constexpr Duration kTroubleForgotten = 1s;
-constexpr int kSignsThatOneOutweighs = 2;
-constexpr int kMostSigns = 6;
+constexpr Duration kTroubleOver = 100ms;
 // A queue that is this much too long is no stall of the moment.
 constexpr Duration kPlainQueue = 40ms;
 constexpr int64_t kSmallestWindow = 16 << 10;
@@ -55,6 +56,10 @@ int64_t scaled(int64_t bytes, double factor) {
 
 double ratio(Duration part, Duration whole) { return std::chrono::duration<double>(part) / whole; }
 
+bool is_far_longer(Duration round_trip, Duration path) {
+  return round_trip >= 2 * path + kLooseAllowance / 2;
+}
+
 }  // namespace
 
 // The drain begins at once, so that the queue which others have left is not taken for distance.
@@ -65,6 +70,7 @@ void LinkWindow::tighten() {
   round_ends_at_ = sent_;
   round_began_with_ = newest_returned_;
   judged_ = next_serial_;
+  is_starting_ = true;
   begin_drain();
   if (!empty_round_trips_) limit_ = std::min(window_ / 2, kFirstDrain);
 }
@@ -75,14 +81,15 @@ void LinkWindow::loosen() {
   drain_samples_.clear();
   trouble_.reset();
   held_in_round_ = held_in_last_round_ = false;
-  const double slack = ratio(3 * empty_round_trip_ + kLooseAllowance, empty_round_trip_ + kQueueAllowance);
+  const double slack = ratio(3 * empty_at(path_) + kLooseAllowance, empty_at(path_) + kQueueAllowance);
   limit_ = std::min(scaled(window_, slack), kLargestWindow);
 }
 
 void LinkWindow::on_full(int64_t bytes, Duration time, Duration path) {
-  if (!empty_round_trips_) empty_round_trip_ = path;
-  window_ = std::clamp(scaled(bytes, std::min(1.0, ratio(path + kQueueAllowance, time))), kSmallestWindow,
-                       std::max(window_, kSmallestWindow));
+  if (!empty_round_trips_) empty_round_trip_ = empty_path_ = path;
+  window_ = std::clamp(scaled(bytes, ratio(empty_at(path) + kQueueAllowance, time)), kSmallestWindow,
+                       std::max(limit_, kSmallestWindow));
+  path_ = path;
   aims_ = {};
   tighten();
 }
@@ -91,7 +98,7 @@ void LinkWindow::age() {
   if (sent_ - std::exchange(aged_at_, sent_) >= limit_ || is_tight_) return;
   limit_ = std::min(limit_, kFirstLoose);
   // What followed the last tracer was too little for one of its own, and has left by now.
-  if (confirmed_ == traced_) confirmed_ = traced_ = sent_;
+  if (confirmed_ >= traced_) confirmed_ = traced_ = sent_;
 }
 
 int64_t LinkWindow::room(Instant now) const {
@@ -128,12 +135,50 @@ std::optional<uint32_t> LinkWindow::on_sent(ChannelId channel, size_t bytes, Ins
   if (had_room) last_progress_ = now;
   sent_ += static_cast<int64_t>(bytes);
   if (is_tight_ && ceiling_ < kLargestWindow && ceiling_ < 2 * window_)
-    paced_until_ = std::max(paced_until_, now - kPaceSlack) + time_for(static_cast<int64_t>(bytes)) * 7 / 8;
+    paced_until_ = std::max(paced_until_, now - kPaceSlack) + time_for(static_cast<int64_t>(bytes)) * 3 / 4;
   const bool is_full = is_tight_ && (held_in_round_ || held_in_last_round_);
   const int64_t gap = std::min(limit_ / kTracersOtherwise,
                                is_full ? std::max(limit_ / kTracersWhenFull, kWorthATracer) : limit_);
   if (sent_ - traced_ < gap) return std::nullopt;
   return trace(channel, drain_ == Drain::sending && had_room, now);
+}
+
+std::optional<uint32_t> LinkWindow::probe(ChannelId channel, Duration path, Instant now) {
+  if (is_tight_ && !is_far_longer(round_trip_, path)) return std::nullopt;
+  const int64_t traced = traced_;
+  const uint32_t serial = trace(channel, false, now);
+  traced_ = traced;
+  tracer(serial).is_probe = true;
+  return serial;
+}
+
+void LinkWindow::on_untraced(size_t bytes) {
+  sent_ += static_cast<int64_t>(bytes);
+  confirmed_ = std::max(confirmed_, sent_ - static_cast<int64_t>(kLargestOpening));
+  traced_ = std::max(traced_, confirmed_);
+  untraced_to_ = sent_;
+}
+
+Duration LinkWindow::empty_at(Duration path) const {
+  if (std::chrono::abs(path - empty_path_) < kSameDistance) return empty_round_trip_;
+  return path + std::max<Duration>(empty_round_trip_ - empty_path_, 0ns);
+}
+
+bool LinkWindow::is_late(Duration round_trip, Duration path) const {
+  return is_far_longer(round_trip - std::max<Duration>(empty_at(path) - path, 0ns), path);
+}
+
+// Nothing overtakes in one queue. So if a quick probe has, the delay was at another receiver's end.
+void LinkWindow::on_probed(const Sample& sample, const Tracer& before) {
+  if (before.has_returned || !is_far_longer(round_trip_, sample.path) ||
+      sample.round_trip > 2 * sample.path + kQueueAllowance)
+    return;
+  round_trip_ = empty_round_trip_ = sample.round_trip;
+  path_ = empty_path_ = sample.path;
+  empty_round_trips_.reset();
+  trouble_.reset();
+  ceiling_ = kLargestWindow;
+  loosen();
 }
 
 uint32_t LinkWindow::trace(ChannelId channel, bool is_of_drain, Instant now) {
@@ -152,38 +197,42 @@ void LinkWindow::on_receipt(const Receipt& receipt, Instant now) {
   if (tracers_.empty() || next_serial_ - 1 - serial >= kRemembered) return;
   Tracer& returned = tracer(serial);
   if (returned.channel != channel || std::exchange(returned.has_returned, true)) return;
-  const Sample sample{std::max<Duration>(now - returned.sent_at - waited, 1us), returned.load, arrived};
+  const Sample sample{std::max<Duration>(now - returned.sent_at - waited, 1us), returned.load, arrived, path};
   returned.arrived = arrived;
+  if (returned.is_probe) on_probed(sample, tracer(serial - 1));
   if (returned.is_of_drain && drain_ != Drain::over && drain_samples_.size() < kTracersInDrain)
     drain_samples_.push_back(sample);
-  if (samples_.size() < kMostSamples) samples_.push_back(sample);
+  if (is_tight_ && !returned.is_probe && samples_.size() < kMostSamples) samples_.push_back(sample);
   if (returned.position <= confirmed_) return;
 
   const int64_t left = returned.position - std::exchange(confirmed_, returned.position);
   last_progress_ = now;
   tries_ = 0;
   newest_returned_ = serial;
-  if (!is_tight_) return watch(sample, left, path, now);
+  if (!is_tight_) return watch(sample, returned.is_probe, left, now);
   judge_loss(serial);
   if (confirmed_ > round_ends_at_ && samples_.size() >= kLeastSamples) end_round();
   // A rise is spread over the round, since all of it at once would be a burst.
   limit_ = std::min(window_, limit_ + (drain_ == Drain::sending ? 0 : left));
 }
 
-void LinkWindow::watch(const Sample& sample, int64_t left, Duration path, Instant now) {
+void LinkWindow::watch(const Sample& sample, bool is_probe, int64_t left, Instant now) {
+  const Duration path = sample.path;
   round_trip_ = sample.round_trip;
   const Duration took = std::max<Duration>(now - std::exchange(watched_at_, now), 1us);
   if (took > kTroubleForgotten) trouble_.reset();
-  if (sample.round_trip < 2 * path + kLooseAllowance / 2 && sample.arrived > kLeastOfASoundBurst) {
-    if (trouble_) trouble_->signs -= kSignsThatOneOutweighs;
-    if (trouble_ && trouble_->signs <= 0) trouble_.reset();
-    if (!trouble_) limit_ = std::clamp(2 * sample.load, limit_, kLargestWindow);
+  if (!is_late(sample.round_trip, path) && sample.arrived > kLeastOfASoundBurst) {
+    if (is_probe) return;  // It follows no burst, and so says nothing of loss.
+    if (trouble_ && now > trouble_->last + kTroubleOver) trouble_.reset();
+    // A lone channel's bytes may have left long before they were traced.
+    if (confirmed_ - sample.load >= untraced_to_)
+      limit_ = std::clamp(2 * sample.load, limit_, kLargestWindow);
     return;
   }
-  if (!trouble_) return void(trouble_ = {.since = now, .path = path});
+  if (!trouble_) return void(trouble_ = {.since = now, .last = now, .path = path});
   // A channel that opened during the queue takes it for distance.
   trouble_->path = std::min(trouble_->path, path);
-  trouble_->signs = std::min(trouble_->signs + 1, kMostSigns);
+  trouble_->last = now;
   const int64_t carried = scaled(left, sample.arrived);
   if (now > trouble_->since + kLastingTrouble) return on_full(carried, took, trouble_->path);
   limit_ = std::min(
@@ -196,19 +245,27 @@ double LinkWindow::sum_arrived(const std::vector<Sample>& samples) {
   return sum;
 }
 
-LinkWindow::Sample LinkWindow::lower_quartile(std::vector<Sample>& samples) {
+LinkWindow::Sample LinkWindow::lower_quartile(std::vector<Sample> samples) {
+  const Duration nearest = std::ranges::min(samples, {}, &Sample::path).path;
+  // A channel that opened during a queue seems far, but its tracers are no later than the others'.
+  const Duration soonest = std::ranges::min(samples, {}, &Sample::round_trip).round_trip;
+  std::erase_if(samples,
+                [&](const Sample& each) { return each.path >= std::max(nearest, soonest) + kSameDistance; });
   std::ranges::sort(samples, {}, &Sample::round_trip);
-  return samples[samples.size() / 4];
+  Sample quartile = samples[samples.size() / 4];
+  quartile.path = nearest;
+  return quartile;
 }
 
 void LinkWindow::end_round() {
-  const auto [latest, load, arrived] = lower_quartile(samples_);
+  const auto [latest, load, arrived, path] = lower_quartile(samples_);
   round_trip_ = latest;
-  const Duration target = empty_round_trip_ * 9 / 8 + kQueueAllowance;
+  path_ = path;
   const uint32_t traced = newest_returned_ - std::exchange(round_began_with_, newest_returned_);
   returned_share_ += (std::min(1.0, sum_arrived(samples_) / traced) - returned_share_) / 2;
   if (drain_ == Drain::awaited && round_ends_at_ >= drained_at_) end_drain();
   if (drain_ == Drain::over) {
+    const Duration target = empty_at(path) * 9 / 8 + kQueueAllowance;
     // What a full queue has dropped met no delay, but was not carried either.
     const double carried = latest < target ? std::min(1.0, returned_share_ / (1 - own_loss_)) : 1;
     int64_t aim = scaled(load, carried * ratio(target, latest));
@@ -217,7 +274,12 @@ void LinkWindow::end_round() {
     } else {
       aim = std::min(aim, window_);
     }
-    if (latest > 2 * target + kPlainQueue) aims_ = {};
+    // On a long path the aim is only an eighth more each round, so it doubles until it meets a queue.
+    is_starting_ &= empty_at(path) > kSameDistance;
+    const bool was_starting = is_starting_;
+    is_starting_ &= latest < (empty_at(path) + target) / 2;
+    if (is_starting_ && held_in_round_) aim = std::max(aim, 2 * std::min(load, window_));
+    if (latest > 2 * target + kPlainQueue || was_starting != is_starting_) aims_ = {};
     aims_[rounds_++ % aims_.size()] = aim;
     const int64_t best = std::ranges::max(aims_);
     slow_rounds_ = best < window_ && latest > target * 5 / 4 ? slow_rounds_ + 1 : 0;
@@ -233,9 +295,8 @@ void LinkWindow::end_round() {
 void LinkWindow::begin_drain() {
   drain_ = Drain::sending;
   drain_tracers_ = slow_rounds_ = 0;
-  limit_ =
-      std::max(scaled(window_ / 2, returned_share_ * std::min(1.0, ratio(empty_round_trip_, round_trip_))),
-               int64_t{1});
+  limit_ = std::max(scaled(window_ / 2, returned_share_ * std::min(1.0, ratio(empty_at(path_), round_trip_))),
+                    int64_t{1});
 }
 
 void LinkWindow::end_drain() {
@@ -245,8 +306,8 @@ void LinkWindow::end_drain() {
   own_loss_ = std::min(own_loss_, kMostOwnLoss);
   rounds_until_drain_ = kRoundsBeforeSecondOpinion;
   if (drain_samples_.empty()) return;
-  const Duration measured = lower_quartile(drain_samples_).round_trip;
-  drain_samples_.clear();
+  const auto [measured, load, arrived, path] = lower_quartile(std::exchange(drain_samples_, {}));
+  if (std::chrono::abs(path - std::exchange(empty_path_, path)) >= kSameDistance) empty_round_trips_.reset();
   is_second_opinion_ = !is_second_opinion_ && std::chrono::abs(measured - empty_round_trip_) >
                                                   empty_round_trip_ / 8 + kQueueAllowance / 4;
   if (!is_second_opinion_) rounds_until_drain_ = kRoundsBetweenDrains;
@@ -277,6 +338,7 @@ void LinkWindow::judge_loss(uint32_t returned) {
   const double factor = std::clamp(std::sqrt((1 - loss) / (1 - own_loss_)), 0.5, 0.95);
   window_ = ceiling_ = std::max(scaled(std::min(window_, load), factor), kSmallestWindow);
   judged_ = next_serial_;
+  is_starting_ = false;
   // If the last cut did not help, the path's own loss may have risen.
   if (std::exchange(ceiling_step_, kFirstCeilingStep) == kFirstCeilingStep) {
     rounds_until_drain_ = 0;

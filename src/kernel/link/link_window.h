@@ -27,7 +27,7 @@ struct Receipt {
   ChannelId channel = 0;
   uint32_t serial = 0;
   Duration waited{};   // How long the tracer lay in its receiver's socket, and the receipt in ours.
-  Duration path{};     // The shortest round trip that the channel has ever had.
+  Duration path{};     // The channel's shortest round trip of the last seconds.
   double arrived = 1;  // The share of the burst that the tracer followed.
 };
 
@@ -63,6 +63,11 @@ class LinkWindow {
   // Each gives the serial of a tracer, if one should go before the next burst, or after this one.
   std::optional<uint32_t> before_burst(ChannelId channel, Instant now);
   std::optional<uint32_t> on_sent(ChannelId channel, size_t bytes, Instant now);
+  // For a sender that has just had to wait. A tracer with no burst, a *probe*, shows in its own round trip
+  // whether the queue is this machine's, or only that of a slow or distant receiver.
+  std::optional<uint32_t> probe(ChannelId channel, Duration path, Instant now);
+  // A lone channel's bytes need no tracer, but may still be in the queue when a second begins.
+  void on_untraced(size_t bytes);
   void on_receipt(const Receipt& receipt, Instant now);
 
  private:
@@ -78,6 +83,7 @@ class LinkWindow {
     int64_t load = 0;
     Instant sent_at;
     bool is_of_drain = false;
+    bool is_probe = false;
     bool has_returned = false;
     double arrived = 0;  // As its receipt says.
   };
@@ -85,12 +91,13 @@ class LinkWindow {
     Duration round_trip;
     int64_t load = 0;
     double arrived = 1;
+    Duration path{};
   };
-  // While the window is loose, most receipts have been late or have told of heavy loss.
+  // While the window is loose, receipts have kept being late or telling of heavy loss.
   struct Trouble {
     Instant since;
+    Instant last;
     Duration path;
-    int signs = 1;
   };
   enum class Drain : uint8_t { over, sending, awaited };
 
@@ -99,9 +106,14 @@ class LinkWindow {
   // After so long without a receipt, one more burst may go, as a *try*.
   Instant next_try() const;
   uint32_t trace(ChannelId channel, bool is_of_drain, Instant now);
-  static Sample lower_quartile(std::vector<Sample>& samples);
+  // Among those of the nearest receivers. It has the shortest of their paths.
+  static Sample lower_quartile(std::vector<Sample> samples);
+  // The empty link's round trip to a receiver at that distance.
+  Duration empty_at(Duration path) const;
+  bool is_late(Duration round_trip, Duration path) const;
+  void on_probed(const Sample& sample, const Tracer& before);
   static double sum_arrived(const std::vector<Sample>& samples);
-  void watch(const Sample& sample, int64_t left, Duration path, Instant now);
+  void watch(const Sample& sample, bool is_probe, int64_t left, Instant now);
   void end_round();
   void begin_drain();
   void end_drain();
@@ -117,6 +129,7 @@ class LinkWindow {
   int64_t sent_ = 0;
   int64_t confirmed_ = 0;
   int64_t traced_ = 0;
+  int64_t untraced_to_ = 0;      // The last of a lone channel's bytes.
   std::vector<Tracer> tracers_;  // The latest, by serial. Most kernels never need them.
   uint32_t next_serial_ = 0;
   Instant last_progress_;
@@ -130,10 +143,12 @@ class LinkWindow {
   bool held_in_round_ = false;
   bool held_in_last_round_ = false;
   Duration round_trip_ = 2ms;
+  Duration path_{};  // Of the receivers that it is to.
   // What the latest rounds called for. The largest counts: after a stall, a smaller window would only leave
   // the link idle.
   std::array<int64_t, 12> aims_{};
   size_t rounds_ = 0;
+  bool is_starting_ = false;  // It has met no queue since it became tight.
   unsigned slow_rounds_ = 0;  // In a row.
 
   Drain drain_ = Drain::over;
@@ -144,6 +159,7 @@ class LinkWindow {
   bool is_second_opinion_ = false;
   std::optional<std::array<Duration, 3>> empty_round_trips_;  // Those of the latest drains.
   Duration empty_round_trip_{};
+  Duration empty_path_{};  // The distance at which that was measured.
 
   uint32_t judged_ = 0;  // The first tracer whose fate has not been counted.
   double own_loss_ = 0;

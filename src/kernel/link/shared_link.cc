@@ -151,6 +151,13 @@ void SharedLink::note_answer(Instant now) {
   answers_until_ = period_ + 2;
 }
 
+// A crowd has near receivers enough.
+std::optional<uint32_t> SharedLink::probe(ChannelId channel, Duration path, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (!is_bounded() || std::max(channels_, channels_before_) >= kCrowd) return std::nullopt;
+  return window_.probe(channel, path, now);
+}
+
 std::optional<uint32_t> SharedLink::before_burst(ChannelId channel, Instant now) {
   const std::scoped_lock lock(mutex_);
   return is_bounded() ? window_.before_burst(channel, now) : std::nullopt;
@@ -160,7 +167,9 @@ std::optional<uint32_t> SharedLink::on_sent(ChannelId channel, uint32_t* period,
   const std::scoped_lock lock(mutex_);
   count_channel(period, now);
   usual_burst_ += (static_cast<int64_t>(bytes) - usual_burst_) / 16;
-  return is_bounded() ? window_.on_sent(channel, bytes, now) : std::nullopt;
+  if (is_bounded()) return window_.on_sent(channel, bytes, now);
+  if (period_ < answers_until_) window_.on_untraced(bytes);
+  return std::nullopt;
 }
 
 void SharedLink::on_receipt(const Receipt& receipt, Instant now) {
@@ -169,7 +178,7 @@ void SharedLink::on_receipt(const Receipt& receipt, Instant now) {
   const bool was_tight = window_.is_tight();
   window_.on_receipt(receipt, now);
   if (window_.is_tight() && !was_tight) last_held_ = now;
-  if (was_stalled) size_turns();
+  if (was_stalled || !window_.is_tight()) size_turns();
 }
 
 }  // namespace wick::kernel

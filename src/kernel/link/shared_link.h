@@ -60,6 +60,7 @@ class SharedLink {
   // The next burst on the way out answers a request or an ask.
   void note_answer(Instant now);
   // As in `LinkWindow`.
+  std::optional<uint32_t> probe(ChannelId channel, Duration path, Instant now);
   std::optional<uint32_t> before_burst(ChannelId channel, Instant now);
   std::optional<uint32_t> on_sent(ChannelId channel, uint32_t* period, size_t bytes, Instant now);
   void on_receipt(const Receipt& receipt, Instant now);
