@@ -14,6 +14,7 @@
 
 **With a login of its own** a service replies past its mount, so that case stayed open until 0.6.0. The mount now reports each lock on a pipe before the taker has it, and the service asks the servers itself.
 That costs two reads of an empty pipe for each call and mount.
+At first a lost lock counted as in use until its file was closed, which silenced a service that keeps a database open. An outside test of the fix found that. The report now ends when the mount learns of the loss.
 
 | Option that lost | Why |
 | --- | --- |

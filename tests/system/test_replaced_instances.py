@@ -196,7 +196,9 @@ class WithALoginOfItsOwn(MountTest):
 
     def test_a_handler_that_has_lost_its_lock_gives_no_answer(self):
         (self.b / "turn").touch()
-        for program in (LOCK, LOCK.replace("LOCK_EX", "LOCK_SH").replace("locking.key", "sharing.key")):
+        shares = LOCK.replace("LOCK_EX", "LOCK_SH").replace("locking.key", "sharing.key")
+        keeps = LOCK.replace('open("turn")', "contextlib.nullcontext(kept)").replace("locking.", "kept.")
+        for program in (LOCK, shares, 'kept = open("turn")' + keeps):
             mount, folder = self.new_mount("w0")
             service, held = self.hold(program, folder)
             mount.process.send_signal(signal.SIGSTOP)

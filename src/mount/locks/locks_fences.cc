@@ -87,6 +87,8 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
     const auto holder = file.holders.extract(owner);
     if (!holder) continue;
     LostHolder& lost = lost_.emplace_back(holder.mapped());
+    // The fence stops handlers that begin from now on, and the file may stay open for good.
+    lost.reported.clear();
     const Error cause = lock_lost(*lost.inode);
     if (tree_.processes.for_job()) tree_.client.claimant->refuse_changes(cause);
     // Later an heir may be exiting, which hides its descriptors.
