@@ -25,5 +25,22 @@ All runs were on one 32-core virtual machine with Linux 7.3, beside builds and o
 
 ## New ones
 
-- `test_mount_behind`'s frozen job timed out once at a load of 150, and in none of 40 more runs. A guess is that `wick fault pause` returns before the process has stopped.
+- `test_mount_behind`'s frozen job timed out once at a load of 150, and in none of 40 more runs. 150 more freezes on 2 cores, beside 6 busy loops, all went well too.
+  `wick fault pause` does return before a starved node has stopped, as it did in 2 of 12 such tries, but the test passed in those. No cause is known.
+- `test_backup_faults`' restore that is killed again and again failed once in the sanitized build, after 24 s, and its message was not kept. [A race that was found next](bugs/two-tests-needed-a-quick-machine.md)
+  is not shown to be the same. Since that was mended, 18 whole runs and 50 of its first two stages have passed.
 - `CutProcessors.SoIsOneThatMustMoveForWantOfABypass` passes with its own seed, but fails with 1 of 12 others, in which a call is under way when the old instance is killed. Older code was not tried with that seed.
+
+## The newest tests, repeated in the sanitized build
+
+They ran about seven at a time on 8 cores, at load averages of 30 to 180.
+
+| Tests | Runs | Failures |
+| --- | --- | --- |
+| 32 files that are new or changed since 0.5.0, three or four times each | 101 | 4, of [two tests that needed a quick machine](bugs/two-tests-needed-a-quick-machine.md) |
+| The close in an outage, once mended | 15 | None |
+| The files and cases that were added or changed later, 7 to 20 times each | 160 | None |
+
+Nine more runs failed when the machine's own disk filled up, and each said so. `UnderALock`, which the sanitized build skips, passed 10 times in the plain one.
+
+Only two C++ tests draw fresh seeds, through RapidCheck: `LockRanges.AgreeWithAModeForEachByte` and `Frames.NoFrameIsMissedRepeatedOrInvented`. Each passed 300,000 cases, where a run tries 100.
