@@ -56,7 +56,8 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
   ++packets_heard_;
   endpoint_.loss.on_packet(after_gap);
   last_heard_ = now();
-  on_packet(read_timestamps(reader));
+  const Timestamps timestamps = read_timestamps(reader);
+  on_packet(timestamps);
 
   std::optional<uint32_t> tracer;
   double missing = 0;
@@ -74,19 +75,21 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
     if (frame.type == FrameType::turn_tracer) turn_tracer = frame.total;
     if (frame.type == FrameType::receipt || frame.type == FrameType::turn_receipt) {
       LinkTurns& turns = frame.type == FrameType::receipt ? endpoint_.link_turns() : endpoint_.intake_turns();
-      turns.on_receipt({id_, frame.total, frame.wait + endpoint_.socket().waited(), round_trip_.path(),
-                        1 - std::min(frame.index, 100U) / 100.0});
+      const double lost = frame.type == FrameType::receipt
+                              ? std::min(frame.index, 100U) / 100.0
+                              : arrived_.share_missing_before(number, frame.index);
+      turns.on_receipt(
+          {id_, frame.total, frame.wait + endpoint_.socket().waited(), round_trip_.path(), 1 - lost});
     }
     if (frame.type == FrameType::fits && outflow_) outflow_->on_fits(frame.total);
     if (frame.is_bulk()) note_chunk(frame);
+    if (frame.is_bulk() && intake_) intake_->on_chunk(frame.data.size(), timestamps.clock);
     on_frame(frame);
   }
-  if (tracer) send_receipt(FrameType::receipt, *tracer, missing);
-  if (turn_tracer) {
-    // The receipt follows the turn's bytes, and so meets the same queue.
-    if (outflow_) outflow_->pump();
-    send_receipt(FrameType::turn_receipt, *turn_tracer);
-  }
+  if (tracer)
+    send_receipt(FrameType::receipt, *tracer, static_cast<uint8_t>(100 * missing),
+                 endpoint_.socket().waited());
+  if (turn_tracer) outflow().on_turn_tracer(*turn_tracer, last_heard_ - endpoint_.socket().waited());
   if (outflow_) outflow_->on_peer_heard();
   if (after_gap) on_gap();
   return true;
@@ -146,11 +149,16 @@ void ChannelEnd::add_tracer(FrameType type, std::optional<uint32_t> serial, uint
 }
 
 // It leaves at once, since threads that are ready to run would otherwise pass for a queue.
-void ChannelEnd::send_receipt(FrameType type, uint32_t serial, double missing) {
+void ChannelEnd::send_receipt(FrameType type, uint32_t serial, uint8_t count, Duration waited) {
   Writer out = add_frame(2 + 2 * sizeof(uint32_t));
-  write_type(out, type).number(serial).number(static_cast<uint8_t>(100 * missing));
-  out.number(microseconds(endpoint_.socket().waited()));
+  write_type(out, type).number(serial).number(count).number(microseconds(waited));
   flush();
+}
+
+void ChannelEnd::send_turn_receipt(uint32_t serial, Duration waited) {
+  const uint64_t packets = endpoint_.socket().sending() ? 0 : next_packet_ - turn_began_;
+  send_receipt(FrameType::turn_receipt, serial, std::min(packets, kMostPacketsTraced), waited);
+  turn_began_ = next_packet_;
 }
 
 void ChannelEnd::write_queued(Writer& out, Duration wait) {
@@ -276,6 +284,11 @@ size_t ChannelEnd::seal(char* packet, uint64_t number, const char* end) const {
   const std::span bytes(reinterpret_cast<uint8_t*>(packet), end - packet);
   sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
   return bytes.size() + kTagSize;
+}
+
+Intake& ChannelEnd::intake() {
+  if (!intake_) intake_ = std::make_unique<Intake>(*this);
+  return *intake_;
 }
 
 Outflow& ChannelEnd::outflow() {

@@ -21,6 +21,7 @@
 #include "kernel/secure/cipher.h"
 #include "kernel/secure/noise.h"
 #include "kernel/secure/replay_window.h"
+#include "kernel/serving/intake.h"
 #include "kernel/timing.h"
 #include "kernel/wire/envelope.h"
 
@@ -79,6 +80,11 @@ class ChannelEnd : public Flushable {
 
   // Made on first use, since most channels never send chunks.
   Outflow& outflow();
+  // So is this, which hands the peer its turns.
+  Intake& intake();
+  bool has_intake() const { return intake_ != nullptr; }
+  // Whether its bulk waits for the link's turns. That of an earlier release cannot be traced.
+  bool takes_turns() const;
   // Stops sending this slot's message. True if part of it has never been sent.
   bool withdraw(uint16_t slot) { return outflow_ && outflow_->withdraw(slot); }
   bool has_undelivered() const { return outflow_ && !outflow_->empty(); }
@@ -116,14 +122,13 @@ class ChannelEnd : public Flushable {
   Timestamps read_timestamps(Reader& reader);
   // In microseconds, as of the last packet heard.
   uint32_t server_clock() const;
-  // Whether its bulk waits for the link's turns. That of an earlier release cannot be traced.
-  bool takes_turns() const;
   // As `LinkTurns::admits`.
   bool may_burst(LinkTurns::Sender& sender, bool has_little);
   // After each burst of bulk. A tracer may be gathered, to follow it.
   void note_burst(LinkTurns::Sender& sender, size_t bytes, LinkTurns::Cost cost);
   void add_tracer(FrameType type, std::optional<uint32_t> serial, uint64_t packets = 0);
-  void send_receipt(FrameType type, uint32_t serial, double missing = 0);
+  void send_receipt(FrameType type, uint32_t serial, uint8_t count, Duration waited);
+  void send_turn_receipt(uint32_t serial, Duration waited);
   void note_chunk(const Frame& chunk);
   void probe_size(size_t size);
   void add_ack();
@@ -145,12 +150,14 @@ class ChannelEnd : public Flushable {
   RoundTrip round_trip_;
   uint64_t next_packet_ = 1;
   uint64_t burst_began_ = 1;  // With this packet.
+  uint64_t turn_began_ = 1;
   uint64_t packets_heard_ = 0;
   uint64_t next_probe_ = kFirstProbe;
   uint64_t next_probe_heard_ = kFirstProbe;
   size_t gathered_size_ = 0;
   std::vector<char> gathered_;
   std::unique_ptr<Outflow> outflow_;
+  std::unique_ptr<Intake> intake_;
   ReplayWindow arrived_;
   std::shared_ptr<const Cipher> sealer_;
   std::unique_ptr<Cipher> opener_;

@@ -55,6 +55,8 @@ class Endpoint {
   // The round trip of whichever channel measured one last: a first guess for the next.
   Duration usual_round_trip = 1ms;
   LossGauge loss;
+  // Whether the replies of long transfers take turns on the way in, as they do on a cluster's server.
+  bool rations_replies = false;
 
   // When the packet being read reached this machine.
   Instant arrival(Address from, Instant now);

@@ -22,7 +22,9 @@ SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const Ker
 }
 
 SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Detours> socket, const KernelLimits& limits)
-    : SocketKernel(loop, std::move(socket), limits, kServersLabel) {}
+    : SocketKernel(loop, std::move(socket), limits, kServersLabel) {
+  endpoint_.rations_replies = true;
+}
 
 Result<Message> SocketKernel::trans(const Capability& capability, Operation operation, Message request,
                                     const CallOptions& options) {
@@ -69,6 +71,13 @@ LinkQueue SocketKernel::queue_at(const Port& port) {
 Instant SocketKernel::takes_turns_until(const Port& port) {
   const ClientChannel* channel = present_channel(port);
   return channel != nullptr ? channel->takes_turns_until() : Instant::min();
+}
+
+void SocketKernel::share_way_in(Kernel& courier, std::function<void(Task)> post) {
+  Endpoint& other = dynamic_cast<SocketKernel&>(courier).endpoint_;
+  other.rations_replies = endpoint_.rations_replies;
+  // Only a kernel with shards can be called by other loops.
+  if (feeder_) other.intake_turns().join(endpoint_.intake_turns().shared_link(), std::move(post));
 }
 
 void SocketKernel::serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) {

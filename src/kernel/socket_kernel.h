@@ -47,7 +47,8 @@ class SocketKernel final : public Kernel, public Ranges {
   Result<RangeBytes> read_range(const RangeRequest& request) override;
   LinkQueue queue_at(const Port& port) override;
   Instant takes_turns_until(const Port& port) override;
-  bool gives_turns() override { return endpoint_.intake_turns().link().wait() >= kNotableWait; }
+  size_t senders_waiting() override { return endpoint_.intake_turns().link().waiting(); }
+  void share_way_in(Kernel& courier, std::function<void(Task)> post) override;
   void serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) override;
 
   void set_resolver(Resolver* resolver) override;

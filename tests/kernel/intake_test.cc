@@ -14,6 +14,7 @@ using kernel::FrameType;
 
 constexpr size_t kRequest = 1 << 20;
 constexpr uint64_t kLink = 100'000'000;
+constexpr uint64_t kSlowLink = 2'500'000;
 
 const Bytes& request() {
   static const Bytes bytes = pattern(kRequest, 1);
@@ -34,6 +35,13 @@ class Intake : public ::testing::TestWithParam<uint64_t> {
                              .link_bytes_per_second = kLink,
                              .link_queue_bytes = 64 << 20,
                              .mtu = 9000};
+  }
+
+  void slow_down(Duration delay, uint64_t queue) {
+    rig_.world->network().delay = delay;
+    rig_.world->network().link_bytes_per_second = link_ = kSlowLink;
+    rig_.world->network().link_queue_bytes = queue;
+    rig_.world->network().mtu = 1500;
   }
 
   // Its channel has long been open and idle when the crowd begins.
@@ -63,7 +71,7 @@ class Intake : public ::testing::TestWithParam<uint64_t> {
 
   // The share of the link that so many requests have had, until the last of them ended.
   double useful(size_t senders) const {
-    const double share = static_cast<double>(senders * kRequest) / kLink /
+    const double share = static_cast<double>(senders * kRequest) / static_cast<double>(link_) /
                          std::chrono::duration<double>(took_.at(senders - 1)).count();
     fmt::print("useful {:.3f}\n", share);
     return share;
@@ -71,6 +79,7 @@ class Intake : public ::testing::TestWithParam<uint64_t> {
 
   Rig rig_{GetParam()};
   const Instant from_ = rig_.now() + 2s;
+  uint64_t link_ = kLink;
   Address server_;
   std::vector<Duration> took_;
   std::vector<Duration> small_;
@@ -91,6 +100,44 @@ TEST_P(Intake, ACrowdFillsTheLinkAndNotItsQueue) {
   EXPECT_LT(small_.back(), 200ms);
   EXPECT_EQ(rig_.world->total("link_drops_total"), 0);
   EXPECT_GT(rig_.world->total("kernel_intake_waits_total"), 0);
+}
+
+TEST_P(Intake, SoDoAFewSendersOnASlowLink) {
+  constexpr size_t kSenders = 10;
+  start_server(0.02);
+  slow_down(1ms, 4 << 20);
+  for (size_t count = 0; count < kSenders; ++count) add_sender();
+  time_small_calls(kSenders);
+  rig_.run();
+  fmt::print("small calls: p50 {:.1f} ms, p99 {:.1f}\n", small_[small_.size() / 2] / 1.0ms,
+             small_[small_.size() * 99 / 100] / 1.0ms);
+  EXPECT_GT(useful(kSenders), 0.8);
+  EXPECT_LT(small_[small_.size() / 2], 20ms);
+}
+
+TEST_P(Intake, ALoneSenderFillsASlowLink) {
+  constexpr int kRequests = 16;
+  start_server(0.02);
+  rig_.add_client({server_}, [&](Client& first) {
+    for (const Duration delay : {100us, 4000us}) {
+      slow_down(delay, 4 << 20);
+      Loop& loop = first.kernel->loop();
+      first.kernel = Kernel::open(loop, {}).value();
+      first.kernel->set_resolver(&first.resolver);
+      const Instant began = rig_.now();
+      took_.clear();
+      Threads calls(loop);
+      for (int count = 0; count < kRequests; ++count) {
+        calls.spawn([&] {
+          EXPECT_TRUE(first.call("send", Resend::harmless, 60s, request()));
+          took_.push_back(rig_.now() - began);
+        });
+      }
+      calls.join();
+      EXPECT_GT(useful(kRequests), 0.7) << delay / 1us;
+    }
+  });
+  rig_.run();
 }
 
 TEST_P(Intake, ACrowdGetsThroughAtTheWorstLoss) {

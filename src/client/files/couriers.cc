@@ -15,6 +15,8 @@ constexpr size_t kMostCouriers = 4;
 // A transfer smaller than this ends before a courier would have opened its channel.
 constexpr size_t kLeastWorthACourier = 1 << 20;
 constexpr Duration kCountersPeriod = 100ms;
+// It is less than any race's patience.
+constexpr Duration kTurnsPeriod = 10ms;
 
 // The half of a courier that lives on its own loop. The node's locator finds ports for it.
 class FarKernel final : public Resolver, public kernel::ServerList {
@@ -43,7 +45,7 @@ class FarKernel final : public Resolver, public kernel::ServerList {
       passes_.erase(shown);
       report_counters_soon();
     });
-    if (!request.bulk.empty()) report_turns_soon();
+    if (options.stretch_until > options.deadline || !request.bulk.empty()) report_turns_soon();
     return kernel_->trans(capability, operation, std::move(request), options);
   }
 
@@ -89,7 +91,7 @@ class FarKernel final : public Resolver, public kernel::ServerList {
   }
 
   void report_turns_soon() {
-    if (!turns_timer_.running()) turns_timer_.start(kernel_->loop().now() + kCountersPeriod);
+    if (!turns_timer_.running()) turns_timer_.start(kernel_->loop().now() + kTurnsPeriod);
   }
 
   void report_turns() {
@@ -217,6 +219,8 @@ Result<void> Couriers::start() {
   std::vector<std::unique_ptr<Courier>> couriers;
   for (size_t index = 1; index <= count_; ++index) {
     auto kernel = WICK_TRY(Kernel::open(loops->loop(index), {session_.kernel().address().ip, 0}));
+    if (kernel::Ranges* own = kernel::Ranges::of(session_.kernel()))
+      own->share_way_in(*kernel, std::bind_front(&LoopSet::post, loops.get(), index));
     couriers.push_back(std::make_unique<Courier>(session_, *loops, index, turns_, std::move(kernel)));
   }
   loops_ = std::move(loops);

@@ -27,6 +27,7 @@ constexpr Duration kLeastRoundTrip = 2ms;
 constexpr Duration kQueueBelievedFor = 250ms;
 constexpr Duration kLongestQueue = 5s;
 constexpr int kSlowestBesideAWinner = 4;
+constexpr Duration kTurnsMemory = 30s;
 constexpr Duration kShunTime = 10s;
 constexpr size_t kMaxRemembered = 4096;
 
@@ -63,12 +64,13 @@ class Holders::Running {
  public:
   Running(Holders& holders, const Race& race, const Ask& attempt)
       : holders_(holders), race_(race), attempt_(attempt) {
-    for (const Candidate& candidate : race.candidates) runners_.push_back({candidate});
+    for (const Candidate& candidate : race.candidates) runners_.emplace_back(candidate);
   }
 
   Result<void> finish() {
     while (count(State::won) < race_.needed) {
-      const Instant next_due = mark_late();
+      Instant next_due = mark_late();
+      next_due = std::min(next_due, take_back_hedges());
       const bool is_short = count(State::won) + count(State::running) + count(State::waiting) < race_.needed;
       const bool looks = is_short && race_.look_again;
       if (looks) admit_newcomers();
@@ -98,6 +100,13 @@ class Holders::Running {
     Candidate candidate;
     State state = State::waiting;
     Instant started{};
+    uint64_t transfers_before = 0;
+    bool has_refused = false;
+    std::optional<Threads> thread = {};
+  };
+  struct Win {
+    const Runner* runner = nullptr;
+    Duration took{};
   };
 
   size_t count(State state) const { return std::ranges::count(runners_, state, &Runner::state); }
@@ -105,19 +114,30 @@ class Holders::Running {
   void admit_newcomers() {
     for (const Candidate& candidate : race_.look_again()) {
       const auto is_same = [&](const Runner& runner) { return runner.candidate.port == candidate.port; };
-      if (std::ranges::none_of(runners_, is_same)) runners_.push_back({candidate});
+      if (std::ranges::none_of(runners_, is_same)) runners_.emplace_back(candidate);
     }
   }
 
+  uint64_t transfers_since_start(const Runner& runner) {
+    return holders_.health_of(runner.candidate.port).transfers - runner.transfers_before;
+  }
+
   // When one server's link is full the others' mostly are too, and more copies would only slow every save. So
-  // one that hands out turns is waited for, unless another has been far quicker.
+  // one that hands out turns is waited for, unless another has needed none, or gets through far more.
   Instant excused_until(const Runner& runner) {
-    const Instant turns = holders_.takes_turns_until(runner.candidate.port);
+    const Candidate& candidate = runner.candidate;
+    const Instant turns = std::max(holders_.takes_turns_until(candidate.port),
+                                   holders_.takes_turns_until(candidate.fed_by.value_or(candidate.port)));
     if (turns < runner.started) return Instant::min();
     const Instant until = turns + race_.patience;
-    if (!first_win_took_) return until;
-    return std::min(until,
-                    runner.started + std::max(kLongestQueue, kSlowestBesideAWinner * *first_win_took_));
+    if (!first_win_) return until;
+    const Duration bearable = kSlowestBesideAWinner * first_win_->took;
+    const bool is_alone =
+        holders_.takes_turns_until(first_win_->runner->candidate.port) < runner.started - kTurnsMemory;
+    if (is_alone) return std::min(until, runner.started + bearable);
+    if (kSlowestBesideAWinner * transfers_since_start(runner) >= transfers_since_start(*first_win_->runner))
+      return until;
+    return std::min(until, runner.started + std::max(kLongestQueue, bearable));
   }
 
   // Marks the candidates that are late, and returns when the next one will be.
@@ -146,6 +166,23 @@ class Holders::Running {
       }
     }
     return next;
+  }
+
+  // The first bytes of a crowd delay a slow link's first turns. Once those come, the hedges only lengthen its
+  // queues. Returns when to look again.
+  Instant take_back_hedges() {
+    if (!race_.waits_for_turns || count(State::late) == 0) return kNever;
+    for (Runner& runner : runners_) {
+      if (runner.state != State::late || runner.has_refused || loop_.now() >= excused_until(runner)) continue;
+      runner.state = State::running;
+      if (count(State::won) + count(State::running) <= race_.needed) continue;
+      Runner& newest = *std::ranges::max_element(runners_, {}, [](const Runner& any) {
+        return std::pair(any.state == State::running, any.started);
+      });
+      newest.thread.reset();
+      newest.state = State::waiting;
+    }
+    return loop_.now() + kLeastPatience;
   }
 
   // Peers often go together, as when a rack does, and their silences should not be waited out in turn.
@@ -181,10 +218,15 @@ class Holders::Running {
   void start(size_t index) {
     runners_[index].state = State::running;
     runners_[index].started = loop_.now();
-    threads_.spawn([this, index] {
-      runners_[index].state = run(index) ? State::won : State::failed;
-      if (runners_[index].state == State::won && !first_win_took_)
-        first_win_took_ = loop_.now() - runners_[index].started;
+    if (race_.waits_for_turns)
+      runners_[index].transfers_before = holders_.health_of(runners_[index].candidate.port).transfers;
+    runners_[index].thread.emplace(loop_).spawn([this, index] {
+      Runner& runner = runners_[index];
+      runner.state = run(index) ? State::won : State::failed;
+      if (runner.state == State::won && race_.waits_for_turns) {
+        ++holders_.health_of(runner.candidate.port).transfers;
+        if (!first_win_) first_win_ = {&runner, loop_.now() - runner.started};
+      }
       changed_.notify_one();
     });
   }
@@ -195,6 +237,7 @@ class Holders::Running {
     const auto stays_in_race = [&](const Error& error) {
       if (error.code != Code::unavailable || loop_.now() + kRetryPause >= race_.retry_until) return false;
       runners_[index].state = State::late;
+      runners_[index].has_refused = true;
       changed_.notify_one();
       return true;
     };
@@ -212,11 +255,10 @@ class Holders::Running {
   Loop& loop_ = holders_.session_.loop();
   const Race& race_;
   const Ask& attempt_;
-  std::deque<Runner> runners_;  // Attempts refer to their candidates while more are added.
   std::optional<Error> error_;
-  std::optional<Duration> first_win_took_;
+  std::optional<Win> first_win_;
   Signal changed_{loop_};
-  Threads threads_{loop_};
+  std::deque<Runner> runners_;  // Attempts refer to their candidates while more are added.
 };
 
 Result<void> Holders::race(const Race& race, const Ask& attempt) {

@@ -27,6 +27,7 @@ struct Candidate {
   Kind kind = Kind::holder;
   bool has_head_start =
       false;  // It has so much of an upload that it is worth asking even if it is suspected.
+  std::optional<Port> fed_by = {};  // Its bytes are passed on by that one, and so wait for that one's turns.
 };
 
 // How long to wait for one kind of call before trying elsewhere too.
@@ -53,7 +54,7 @@ struct Race {
   // Until then, a candidate that is `unavailable` is tried again. Each attempt keeps its own deadline.
   Instant retry_until;
   Silence silence = Silence::waited_out;
-  bool waits_for_turns = false;  // The attempts send long requests.
+  bool waits_for_turns = false;  // The attempts are long transfers into a server.
   // While the race is short of candidates, this is asked now and then for a new list. It must not block.
   std::function<std::vector<Candidate>()> look_again = {};
 };
@@ -80,7 +81,7 @@ class Holders {
   void shun(const Port& port);
   // Records the duration of a call that the server answered without waiting.
   void learn_round_trip(Duration took);
-  // Until then, saves wait for turns at that server, which is alive and has a full link.
+  // Until then, transfers with that server are getting their turns on a full link.
   Instant takes_turns_until(const Port& port);
   Instant last_heard(const Port& port) { return health_of(port).heard; }
   void heard_from(const Port& port) { health_of(port).heard = session_.loop().now(); }
@@ -96,6 +97,7 @@ class Holders {
   class Running;
   struct Health {
     Instant heard{};
+    uint64_t transfers = 0;  // That it has completed in races that wait for turns.
     Instant answered_probe{};
     std::optional<Instant> probing_since;
     Instant shunned_until{};

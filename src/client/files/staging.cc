@@ -194,8 +194,7 @@ bool Staging::takes_turns(const Copy& copy) {
   return client_.session.loop().now() < holders_.takes_turns_until(copy.holder.port);
 }
 
-// The holder to send the next chunk to, and the one that it should pass it on to; or two nulls. A holder
-// that hands out turns passes nothing on.
+// The holder to send the next chunk to, and the one that it should pass it on to; or two nulls.
 std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race) {
   // A short file is not relayed, because its close would have to wait for the second hop.
   if (!is_stream() || !relay_choice_.relay()) return {};
@@ -207,7 +206,7 @@ std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race
   auto [head, tail] =
       std::pair(&copy_at(first), &copy_at(apart == race.candidates.end() ? race.candidates[1] : *apart));
   for (const Copy* copy : {head, tail}) {
-    if (copy->refused || holders_.suspected(copy->holder) || takes_turns(*copy)) return {};
+    if (copy->refused || holders_.suspected(copy->holder)) return {};
   }
   if ((head->holder.server < tail->holder.server) == (++relays_ % 2 == 0)) std::swap(head, tail);
   return {head, tail};
@@ -241,8 +240,11 @@ Result<void> Staging::put(const Chunk& chunk) {
   }
   ++puts_;
   keep_spare(chunk);
-  const Race race = WICK_TRY(plan_race(0));
+  Race race = WICK_TRY(plan_race(0));
   const std::pair<Copy*, Copy*> relay = choose_relay(race);
+  for (Candidate& candidate : race.candidates) {
+    if (&copy_at(candidate) == relay.second) candidate.fed_by = relay.first->holder.port;
+  }
   bool head_answered = false;
   Signal answered(loop);
   const Finally count([&] { relay_choice_.on_chunk_stored(loop.now()); });
@@ -255,9 +257,11 @@ Result<void> Staging::put(const Chunk& chunk) {
     if (&copy == relay.second) {
       // Waits for as long as the relaying holder shows signs of life, since the chunk may be in a long queue.
       const Instant limit = loop.now() + kStreamLimit;
-      while (!answered.wait_for([&] { return head_answered; }, loop.now() + kRelayTime / 2) &&
-             !takes_turns(*relay.first) && loop.now() < limit &&
-             loop.now() < holders_.last_heard(relay.first->holder.port) + kRelayTime) {
+      const auto is_coming = [&] {
+        return takes_turns(*relay.first) ||
+               loop.now() < std::min(limit, holders_.last_heard(relay.first->holder.port) + kRelayTime);
+      };
+      while (!answered.wait_for([&] { return head_answered; }, loop.now() + kRelayTime / 2) && is_coming()) {
       }
       if (!copy.chunks.contains(chunk.hash)) relay_paused_until_ = loop.now() + kRelayPause;
     }

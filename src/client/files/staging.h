@@ -25,7 +25,7 @@
 
 namespace wick::files {
 
-// How long one holder tries to pass a chunk on to the other.
+// How long one holder tries to pass a chunk on to the other while no bytes get through.
 inline constexpr Duration kRelayTime = 400ms;
 
 inline constexpr uint64_t kChunksBeforeALongStream = 128;

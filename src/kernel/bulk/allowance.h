@@ -1,4 +1,4 @@
-// How much of its long requests a client may send on one channel. kernel/serving/intake.h is the other end.
+// How much of its long messages one end of a channel may send. kernel/serving/intake.h is the other end.
 //
 // A *position* counts the bytes that have been sent in this way. The client may go past the position that has
 // been granted by its *opening*, and asks for more as it starts, so that a lone sender need not wait.
@@ -14,9 +14,8 @@ namespace wick::kernel {
 
 class Allowance {
  public:
-  // Servers are too few to flood each other, and their logs must not wait.
   Allowance(bool is_between_servers, Instant invited_at)
-      : least_opening_(is_between_servers ? kMostWanted : kLeastOpening),
+      : least_opening_(is_between_servers ? kOpeningOfServers : kLeastOpening),
         opening_(least_opening_),
         free_until_(invited_at + kFreeFor) {}
 
@@ -25,6 +24,8 @@ class Allowance {
   }
   bool awaits_answer(Instant now) const { return !takes_turns_ && room(now) == 0; }
   uint64_t granted() const { return granted_; }
+  // Whether the turn that ended at this position has been used, or need not be.
+  bool has_used(uint64_t turn) const { return !takes_turns_ || sent_ >= turn + opening_; }
 
   // The position to ask for, if it is time to.
   std::optional<uint64_t> ask(size_t unsent, Duration retry_time, Instant now) {
@@ -34,6 +35,7 @@ class Allowance {
     return asked_ = wanted;
   }
   Instant next_ask() const { return next_ask_; }
+  unsigned unanswered() const { return unanswered_; }
 
   void on_sent(size_t bytes, Instant now) {
     sent_ += bytes;
@@ -56,7 +58,7 @@ class Allowance {
     takes_turns_ = true;
     unanswered_ = 0;
     granted_ = std::max(granted_, position);
-    opening_ = least_opening_;
+    opening_ = kLeastOpening;
     free_until_ = Instant::min();
     next_ask_ = now + patience;
   }
@@ -64,6 +66,8 @@ class Allowance {
  private:
   // With the end of a request, which takes no turn, this lets a small file go at once.
   static constexpr size_t kLeastOpening = 16 << 10;
+  // The longest append to a log goes at once, until the channel has been given a turn.
+  static constexpr size_t kOpeningOfServers = 256 << 10;
   static constexpr Duration kFreeFor = 200ms;
   static constexpr Duration kLongestAskGap = 200ms;
 

@@ -24,6 +24,7 @@ constexpr size_t kTailBytes = 532 << 10;
 constexpr int kReorderingMemory = 4;
 // After this many unanswered probes the peer is taken to be away, and sending waits until it is heard again.
 constexpr unsigned kMostProbes = 50;
+constexpr size_t kMostTurnTracers = 64;
 
 // Rate control counts in chunks of the safe size.
 double in_chunks(size_t bytes) { return static_cast<double>(bytes) / kChunkSize; }
@@ -77,6 +78,7 @@ bool Outflow::withdraw(uint16_t slot) {
     lost_.clear();
     loss_timer_.stop();
     ask_timer_.stop();
+    if (!turn_tracers_.empty()) pump_timer_.start_when_idle();
   }
   return incomplete;
 }
@@ -264,37 +266,57 @@ bool Outflow::has_turn(size_t unsent) {
   return is_urgent || channel_.may_burst(link_sender_, has_little);
 }
 
-// How much the server lets this channel send now, if that is limited. It asks for more as needed.
-size_t Outflow::allowed(size_t unsent, Instant now) {
-  if (channel_.sends_ != PacketType::to_server || !channel_.takes_turns() || unsent <= kLittleToSend ||
-      is_urgent(unsent))
-    return SIZE_MAX;
+Allowance& Outflow::allowance() {
   if (!allowance_) allowance_.emplace(channel_.endpoint().favours(channel_.peer()), channel_.invited_at_);
-  if (const auto wanted = allowance_->ask(unsent, channel_.time_for_answer(now), now)) {
+  return *allowance_;
+}
+
+// How much the peer lets this channel send now, if that is limited. It asks for more as needed. Replies are
+// limited only for a client that has handed out a turn.
+size_t Outflow::allowed(size_t unsent, Instant now) {
+  const bool is_client = channel_.sends_ == PacketType::to_server;
+  if ((!is_client && !allowance_) || !channel_.takes_turns() || unsent <= kLittleToSend) return SIZE_MAX;
+  if (const auto wanted = allowance().ask(unsent, channel_.time_for_answer(now), now)) {
     Writer out = channel_.add_frame(1 + 2 * sizeof(uint64_t));
     write_type(out, FrameType::want).number(allowance_->granted()).number(*wanted);
   }
-  const size_t room = allowance_->room(now);
-  if (room == 0) ask_timer_.start(allowance_->next_ask());
+  size_t room = allowance_->room(now);
+  if (is_urgent(unsent)) room = std::max<size_t>(room, find(waiting_.shortest())->unsent());
+  if (room == 0 && (is_client || allowance_->unanswered() < kMostProbes))
+    ask_timer_.start(allowance_->next_ask());
   return std::min(room, SIZE_MAX / 2);
 }
 
 void Outflow::on_grant(const Frame& grant) {
-  if (!allowance_) return;
   const Instant now = channel_.last_heard();
   if (grant.type == FrameType::free) {
-    if (allowance_->awaits_answer(now)) rate_.resume_opening(channel_.next_packet_);
+    if (allowance().awaits_answer(now)) rate_.resume_opening(channel_.next_packet_);
     allowance_->on_free(grant.total, now);
   } else {
     const Duration patience = 2 * std::min(grant.wait, kLongestTurn) + channel_.time_for_answer(now);
-    allowance_->on_turn(grant.position, patience, now);
+    allowance().on_turn(grant.position, patience, now);
     rate_.on_queued(now);
   }
   if (!transfers_.empty() && !pump_timer_.running()) pump_timer_.start_when_idle();
 }
 
-// Sends at most one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
+void Outflow::on_turn_tracer(uint32_t serial, Instant arrived) {
+  if (turn_tracers_.size() == kMostTurnTracers) turn_tracers_.pop_front();
+  turn_tracers_.push_back({serial, arrived, allowance().granted()});
+  pump();
+}
+
 void Outflow::pump() {
+  send_next_burst();
+  for (; !turn_tracers_.empty(); turn_tracers_.pop_front()) {
+    const TurnTracer& tracer = turn_tracers_.front();
+    if (has_more() && !allowance_->has_used(tracer.turn)) return;
+    channel_.send_turn_receipt(tracer.serial, channel_.now() - tracer.arrived);
+  }
+}
+
+// Sends at most one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
+void Outflow::send_next_burst() {
   if (!has_more()) return;
   const Instant now = channel_.now();
   SharedLink& link = channel_.endpoint().link_turns().link();
@@ -422,6 +444,8 @@ void Outflow::on_round_trip(Duration sample) {
 
 void Outflow::on_peer_heard() {
   constexpr unsigned kBackedFarOff = 6;
+  if (allowance_ && allowance_->unanswered() >= kMostProbes && !ask_timer_.running())
+    ask_timer_.start(allowance_->next_ask());
   if (unanswered_probes_ < kBackedFarOff) return;
   unanswered_probes_ = 0;
   watch_for_loss();

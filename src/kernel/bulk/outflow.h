@@ -51,7 +51,8 @@ class Outflow {
   void on_fits(size_t datagram);
   // For a `free` or a `turn`.
   void on_grant(const Frame& grant);
-  void pump();
+  // Its receipt follows the turn's bytes, and so meets the same queue.
+  void on_turn_tracer(uint32_t serial, Instant arrived);
 
  private:
   static constexpr int kLeastPatience = 4;
@@ -88,6 +89,14 @@ class Outflow {
     bool overtaken = false;
   };
 
+  struct TurnTracer {
+    uint32_t serial = 0;
+    Instant arrived;
+    uint64_t turn = 0;  // The position that had been granted.
+  };
+
+  void pump();
+  void send_next_burst();
   Transfer* find(Ticket ticket);
   bool is_awaited(Chunk chunk);
   bool has_more();
@@ -103,6 +112,7 @@ class Outflow {
   LinkTurns::Cost cost_of(size_t unsent) const;
   bool is_urgent(size_t unsent);
   bool has_turn(size_t unsent);
+  Allowance& allowance();
   size_t allowed(size_t unsent, Instant now);
   void note_loss(size_t datagram_size);
   void judge_flights(const Ack& ack);
@@ -136,8 +146,9 @@ class Outflow {
   std::optional<uint64_t> timed_out_;  // The packet that it last gave up.
   // Silence says nothing of sizes, so this is judged by the next acknowledgement.
   std::optional<Flight> late_large_packet_;
-  std::optional<Allowance> allowance_;  // For requests, once one has been long.
-  bool is_rationed_ = false;            // It has less room than there is to send.
+  std::optional<Allowance> allowance_;  // Once a request has been long, or the peer has given a turn.
+  std::deque<TurnTracer> turn_tracers_;
+  bool is_rationed_ = false;  // It has less room than there is to send.
   BurstTurns::Sender sender_{[this] { pump(); }};
   LinkTurns::Sender link_sender_;
   Timer pump_timer_;

@@ -133,6 +133,7 @@ void ClientChannel::launch(Exchange& exchange, Instant now) {
     outflow().send(exchange.ticket_, exchange.request_, exchange.urgency_);
     return expect_answer(now);
   }
+  if (exchange.is_transfer_ && endpoint().rations_replies && takes_turns()) intake().end_freedom_if_crowded();
   state_.budget.earn();
   move_to(exchange, Stage::asking);
   transmit(exchange, now);
@@ -258,10 +259,11 @@ void ClientChannel::on_frame(const Frame& frame) {
     return;
   }
   if (frame.type == FrameType::free || frame.type == FrameType::turn) {
-    if (frame.type == FrameType::turn && frame.wait >= kNotableWait)
+    if (frame.type == FrameType::turn)
       takes_turns_until_ = last_heard() + 2 * std::min(frame.wait, kLongestTurn) + tuning().suspect_after;
     return outflow().on_grant(frame);
   }
+  if (frame.type == FrameType::want) return has_intake() ? intake().on_want(frame, false) : void();
   if (frame.is_for_reader()) return ranges_ ? ranges_->on_frame(frame) : void();
   if (frame.type == FrameType::pong) server_.stamp = frame.stamp;
   if (frame.type == FrameType::close) return on_close(frame);
@@ -282,6 +284,8 @@ void ClientChannel::on_frame(const Frame& frame) {
       // A long reply takes several turns, and is announced only once.
       if (last_heard() < link_queue_.until) on_queued(link_queue_.wait);
       server_.last_chunk = last_heard();
+      if (exchange->is_transfer_ && endpoint().rations_replies)
+        takes_turns_until_ = std::max(takes_turns_until_, last_heard() + tuning().suspect_after);
       server_.last_chunks_call = exchange->begun_;
       if (!exchange->assembly_) exchange->assembly_ = std::make_unique<Assembly>(frame.total);
       if (exchange->assembly_->add(frame)) {

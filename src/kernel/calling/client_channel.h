@@ -58,7 +58,7 @@ class ClientChannel final : public ChannelEnd {
   uint64_t stamp() const { return server_.stamp; }
   ProtocolVersion version() const override { return server_.version; }
   LinkQueue link_queue() const { return link_queue_; }
-  // Until then, this channel's requests are waiting for turns at a server that is handing them out.
+  // As in `Ranges`.
   Instant takes_turns_until() const { return takes_turns_until_; }
   bool has_exchanges() const { return exchanges_.count > 0; }
 

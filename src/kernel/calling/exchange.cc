@@ -15,6 +15,7 @@ Exchange::Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, 
       deadline_(options.deadline),
       first_deadline_(options.deadline),
       keep_alive_(options.keep_alive),
+      is_transfer_(options.stretch_until > options.deadline),
       ended_(ended) {
   channel_->begin(*this, called, now);
 }

@@ -58,6 +58,7 @@ class Exchange : public ListHook {
   Instant deadline_;
   Instant first_deadline_;  // As it was before any `postpone`.
   std::optional<Duration> keep_alive_;
+  bool is_transfer_;  // It is a step of a long one.
   Signal& ended_;
   Stage stage_ = Stage::held;
   Ticket ticket_;

@@ -40,6 +40,7 @@ class LinkTurns {
   ~LinkTurns();
 
   SharedLink& link() { return *link_; }
+  const std::shared_ptr<SharedLink>& shared_link() const { return link_; }
   // Before anything is sent, each loop of a kernel with several joins one link. `post` runs a task on this
   // loop, and is called on the others.
   void join(std::shared_ptr<SharedLink> link, std::function<void(Task)> post);

@@ -94,6 +94,11 @@ void LinkWindow::on_full(int64_t bytes, Duration time, Duration path) {
   tighten();
 }
 
+void LinkWindow::keep_under(int64_t bytes) {
+  window_ = std::min(window_, std::max(bytes, 2 * kSmallestWindow));
+  limit_ = std::min(limit_, window_);
+}
+
 void LinkWindow::age() {
   if (sent_ - std::exchange(aged_at_, sent_) >= limit_ || is_tight_) return;
   limit_ = std::min(limit_, kFirstLoose);

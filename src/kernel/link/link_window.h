@@ -40,6 +40,7 @@ class LinkWindow {
   void tighten();
   // The link is full, and has carried `bytes` in `time`. `path` is its round trip when it is empty.
   void on_full(int64_t bytes, Duration time, Duration path);
+  void keep_under(int64_t bytes);
   void loosen();
   // For a few times a second. A loose window that is hardly used forgets what the link carried before.
   void age();

@@ -16,9 +16,18 @@ constexpr int64_t kFirstWindowOut = 32 << 10;
 constexpr int64_t kFirstWindowIn = 512 << 10;
 constexpr Duration kPeriod = 200ms;
 constexpr Duration kLull = 1s;
+// A way in is slow if an opening takes it longer than this.
+constexpr Duration kTimeForOpening = 60ms;
+constexpr Duration kSlownessMemory = 10min;
+constexpr Duration kLongestSlowQueue = 20ms;
 constexpr int64_t kTurnsInWindow = 16;
 // If the room is another loop's, this one looks again after so long.
 constexpr Duration kPauseForOthers = 500us;
+
+bool is_fast(int64_t carried, Duration took) {
+  return static_cast<double>(carried) / kLargestOpening >=
+         std::chrono::duration<double>(took) / kTimeForOpening;
+}
 
 }  // namespace
 
@@ -103,17 +112,22 @@ void SharedLink::count_channel(uint32_t* period, Instant now) {
     channels_before_ = now < period_ends_ + kLull ? channels_ : 0;
     const auto waiting = static_cast<size_t>(waiting_.load(std::memory_order_relaxed));
     const bool is_lull = now > last_held_ + kLull;
-    if (channels_before_ < kCrowd && (way_ == Way::out ? is_lull : waiting < kLeastWaitingToComeIn))
+    const int64_t carried = count_carried(0);
+    carried_in_period_ = carried - std::exchange(carried_before_, carried);
+    if (now < slow_until_ && !is_lull) slow_until_ = now + kSlownessMemory;
+    if (channels_before_ < kCrowd && now >= slow_until_ &&
+        (way_ == Way::out ? is_lull : waiting < kLeastWaitingToComeIn))
       window_.loosen();
     window_.age();
     // Nothing was sent in the periods between.
     if (now > period_ends_ + kPeriod) window_.age();
-    if (waiting == 0) turn_size_ = kMaxBurstBytes;
+    if (waiting == 0 && now >= slow_until_) turn_size_ = kMaxBurstBytes;
     channels_ = 0;
     expected_ = 0;
     ++period_;
     period_ends_ = now + kPeriod;
   }
+  if (now < slow_until_ && is_fast(count_carried(0) - carried_before_, kPeriod)) slow_until_ = Instant::min();
   if (period != nullptr && std::exchange(*period, period_) != period_ && ++channels_ >= kCrowd)
     window_.tighten();
 }
@@ -134,6 +148,19 @@ void SharedLink::expect(int64_t bytes, Instant now) {
 void SharedLink::on_arrived(int64_t bytes) {
   const std::scoped_lock lock(mutex_);
   expected_ = std::max<int64_t>(expected_ - bytes, 0);
+}
+
+void SharedLink::on_full(int64_t carried, Duration took, Duration path, bool overflowed, Instant now) {
+  if (is_fast(carried, took)) return;
+  const std::scoped_lock lock(mutex_);
+  count_channel(nullptr, now);
+  slow_until_ = now + kSlownessMemory;
+  if (overflowed || !window_.is_tight()) window_.on_full(carried, took, path);
+}
+
+bool SharedLink::is_only_slow(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  return now < slow_until_ && std::max(channels_, channels_before_) < kCrowd;
 }
 
 // If they all begin at once, the link takes about as many round trips over it as the least crowd has
@@ -179,6 +206,11 @@ void SharedLink::on_receipt(const Receipt& receipt, Instant now) {
   window_.on_receipt(receipt, now);
   if (window_.is_tight() && !was_tight) last_held_ = now;
   if (was_stalled || !window_.is_tight()) size_turns();
+  if (now >= slow_until_) return;
+  // A turn that its sender no longer needs comes back at once, and would pass for room on the link.
+  const int64_t carried = std::max(carried_in_period_, count_carried(0) - carried_before_);
+  window_.keep_under(carried * ((2 * std::min(receipt.path, kLull) + kLongestSlowQueue) / 1ms) /
+                     (kPeriod / 1ms));
 }
 
 }  // namespace wick::kernel

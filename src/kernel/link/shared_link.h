@@ -44,6 +44,7 @@ class SharedLink {
   size_t turn_size() const { return turn_size_.load(std::memory_order_relaxed); }
 
   void count_waiting(int64_t change) { waiting_.fetch_add(change, std::memory_order_relaxed); }
+  size_t waiting() const { return static_cast<size_t>(waiting_.load(std::memory_order_relaxed)); }
   // How long it will take until each sender that now waits has had a turn.
   Duration wait();
   Duration round_trip();
@@ -53,6 +54,15 @@ class SharedLink {
   // Openings that have begun and have yet to arrive. A few whole ones at once make a crowd too.
   void expect(int64_t bytes, Instant now);
   void on_arrived(int64_t bytes);
+  // Of all the bulk that comes in. Gives the total so far.
+  int64_t count_carried(int64_t bytes) {
+    return carried_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  }
+  // The way in was full while it carried so little. Unless that is fast enough to take an opening in a
+  // moment, even a lone sender then takes turns, until the link proves faster or has long had room.
+  void on_full(int64_t carried, Duration took, Duration path, bool overflowed, Instant now);
+  // Whether that is so, with no crowd.
+  bool is_only_slow(Instant now);
   // For the channels that may begin to send without asking, and how much each of them may then send.
   void count_openers(int64_t change) { openers_.fetch_add(change, std::memory_order_relaxed); }
   size_t opening();
@@ -86,6 +96,7 @@ class SharedLink {
   std::atomic<size_t> turn_size_ = kMaxBurstBytes;
   std::atomic<int64_t> waiting_ = 0;
   std::atomic<int64_t> openers_ = 0;
+  std::atomic<int64_t> carried_ = 0;
 
   std::mutex mutex_;
   std::vector<Seat> seats_;
@@ -99,6 +110,9 @@ class SharedLink {
   size_t channels_ = 0;
   size_t channels_before_ = 0;  // In the last period.
   int64_t expected_ = 0;
+  int64_t carried_before_ = 0;     // This period.
+  int64_t carried_in_period_ = 0;  // The last one.
+  Instant slow_until_ = Instant::min();
 };
 
 }  // namespace wick::kernel

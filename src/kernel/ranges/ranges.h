@@ -95,10 +95,13 @@ class Ranges {
   virtual Result<RangeBytes> read_range(const RangeRequest& request) = 0;
   // What the port's server last said of its link, in answer to reads or to calls with long replies.
   virtual LinkQueue queue_at(const Port& port) = 0;
-  // Until then, long requests to the port are waiting for turns on its server's way in.
+  // Until then, long requests to the port, or its replies to a server, are known to be getting their turns.
   virtual Instant takes_turns_until(const Port& port) = 0;
-  // Whether this kernel hands out such turns.
-  virtual bool gives_turns() = 0;
+  // For turns on this machine's way in.
+  virtual size_t senders_waiting() = 0;
+  // For a new kernel on another loop of the same server, whose turns are then handed out with this one's.
+  // `post` runs a task on that loop.
+  virtual void share_way_in(Kernel& courier, std::function<void(Task)> post) = 0;
   // For a port that this kernel listens on. Null ends that, though other loops may use the source for a
   // moment longer.
   virtual void serve_ranges(const Port& port, std::shared_ptr<RangeSource> source) = 0;

@@ -66,8 +66,10 @@ void ServerChannel::on_frame(const Frame& frame) {
     case FrameType::cancel:
       return on_cancel(frame.ticket);
     case FrameType::want:
-      if (!intake_) intake_ = std::make_unique<Intake>(*this);
-      return intake_->on_want(frame, is_address_doubted_);
+      return intake().on_want(frame, is_address_doubted_);
+    case FrameType::free:
+    case FrameType::turn:
+      return is_address_doubted_ ? void() : outflow().on_grant(frame);
     case FrameType::ping: {
       // A ping that was already in the socket when the last pong left needs no pong of its own.
       if (arrival() < last_pong_) return;
@@ -93,7 +95,6 @@ void ServerChannel::on_message(const Frame& frame) {
 }
 
 void ServerChannel::on_chunk(const Frame& frame) {
-  if (intake_) intake_->on_chunk(frame.data.size());
   if (frame.ticket.sequence > slot_of(frame.ticket).sequence) {
     Slot& fresh = slot_of(frame.ticket);
     move_on(frame.ticket, fresh);

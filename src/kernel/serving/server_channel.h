@@ -12,7 +12,6 @@
 #include "kernel/channel_end.h"
 #include "kernel/ranges/range_answerer.h"
 #include "kernel/secure/handshake.h"
-#include "kernel/serving/intake.h"
 
 namespace wick::kernel {
 
@@ -99,8 +98,7 @@ class ServerChannel final : public ChannelEnd {
   bool closed_by_client_ = false;
   bool is_address_doubted_ = false;
   std::string welcome_;
-  std::unique_ptr<RangeAnswerer> ranges_;  // This and the next are made on first use.
-  std::unique_ptr<Intake> intake_;
+  std::unique_ptr<RangeAnswerer> ranges_;  // It is made on first use.
 };
 
 }  // namespace wick::kernel

@@ -15,17 +15,25 @@ constexpr Duration kTakeTimePerByte = 500ns;
 constexpr Duration kSilentTakerTime = 2s;
 constexpr int kMovesInACommit = 128;
 
-// A large file has a long deadline, which must not be waited out if the server dies.
+// A large file has a long deadline, which must not be waited out if the server dies. It moves on while the
+// server is fetching bytes, since this file's may be waiting behind those.
 Result<void> call_about_copy(ServerContext& context, const proto::ServerRecord& server, uint64_t size,
                              const std::function<Result<void>(const Via&)>& body) {
   Loop& loop = context.loop();
-  const Via via{loop.now() + kTakeTime + static_cast<int64_t>(size) * kTakeTimePerByte,
-                WICK_TRY(Port::from_wire(server.port()))};
+  const Port port = WICK_TRY(Port::from_wire(server.port()));
+  Instant deadline = loop.now() + kTakeTime + static_cast<int64_t>(size) * kTakeTimePerByte;
   Result<void> result;
   Threads call(loop);
-  call.spawn([&] { result = body(via); });
-  while (!call.join(loop.now() + kSilentTakerTime)) {
+  call.spawn([&] { result = body({kNever, port}); });
+  while (!call.join(std::min(deadline, loop.now() + kSilentTakerTime))) {
     if (context.replicas.silence(server.id()) > kTakeTime / 3) return fail(Code::unavailable);
+    if (loop.now() < deadline) continue;
+    const proto::DiskUsage usage =
+        WICK_TRY(proto::CopiesStub(context.kernel())
+                     .usage(context.keys.server_pass(), {}, {loop.now() + kTakeTime / 3, port}));
+    if (!usage.is_fetching())
+      return fail(Code::timeout, "a server did not make its copy of the file in time");
+    deadline = loop.now() + kTakeTime;
   }
   return result;
 }

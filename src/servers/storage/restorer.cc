@@ -13,11 +13,15 @@ constexpr size_t kChunksInAll = 256;
 constexpr size_t kChunksOfThirdCopies = 48;
 constexpr size_t kMostDisksCounted = 12;
 constexpr size_t kRunsOfOneBlob = 4;
+// It starts again whenever bytes come from the source.
 constexpr Duration kPullTime = 10s;
 // A pull waits behind its source's own clients, and asking a second source would only lengthen a second
 // queue.
 constexpr Duration kPullPatience = 1s;
 constexpr Duration kPullLimit = 5s;
+// However long the way in stays full, a pull for a third copy starts this often.
+constexpr Duration kLongestYield = 5s;
+constexpr Duration kLookForRoom = 10ms;
 
 }  // namespace
 
@@ -76,15 +80,25 @@ class Restorer::Restoration {
     for (const Hash& hash : hashes) request.add_hashes(std::string(view_of(hash)));
     const size_t size =
         hashes.empty() ? blob_.size : std::min<uint64_t>(blob_.size, hashes.size() * kChunkSize);
-    const Race race{
-        .candidates = sources_, .patience = kPullPatience, .limit = kPullLimit, .retry_until = {}};
+    ++restorer_.pulls_under_way_;
+    const Finally ended([&] { --restorer_.pulls_under_way_; });
+    if (is_first_third() && size > kMaxCarriedSize) restorer_.await_spare_capacity();
+    const Race race{.candidates = sources_,
+                    .patience = kPullPatience,
+                    .limit = kPullLimit,
+                    .retry_until = {},
+                    .waits_for_turns = true};
     return cache_.holders.race(race, [&](const Candidate& source) -> Result<void> {
       Bytes bulk;
       Kernel& kernel =
           cache_.couriers.kernel_for(source.server, size, is_first_third() ? blob_.size : SIZE_MAX);
-      const proto::PullReply reply = WICK_TRY(proto::CopiesStub(kernel).pull(
-          context_.keys.server_pass(), request,
-          {.deadline = loop_.now() + kPullTime, .to = source.port, .reply_bulk = &bulk}));
+      const proto::PullReply reply =
+          WICK_TRY(proto::CopiesStub(kernel).pull(context_.keys.server_pass(), request,
+                                                  {.deadline = loop_.now() + kPullTime,
+                                                   .to = source.port,
+                                                   .reply_bulk = &bulk,
+                                                   .stretch_until = kNever}));
+      restorer_.last_pulled_ = loop_.now();
       std::vector<Bytes> chunks;
       for (const uint32_t length : reply.sizes())
         chunks.push_back(std::exchange(bulk, bulk.slice(length)).slice(0, length));
@@ -220,10 +234,44 @@ Restorer::Restorer(ServerContext& context, Holdings& holdings)
       pulls_(context.loop(), kChunksInAll * kMostDisksCounted),
       third_pulls_(context.loop(), kChunksOfThirdCopies * kMostDisksCounted) {}
 
+void Restorer::await_spare_capacity() {
+  Loop& loop = context_.loop();
+  kernel::Ranges* own = kernel::Ranges::of(context_.kernel());
+  if (own == nullptr) return;
+  const Semaphore::Held first_in_line = yielding_.acquire();
+  // The pull before this one may be about to fill the link again.
+  if (loop.now() < last_full_ + kPullPatience) loop.sleep_for(kLookForRoom);
+  for (const Instant limit = loop.now() + kLongestYield; own->senders_waiting() > 0 && loop.now() < limit;) {
+    last_full_ = loop.now();
+    loop.sleep_for(kLookForRoom);
+  }
+}
+
+bool Restorer::is_fetching() const {
+  return pulls_under_way_ > 0 || context_.loop().now() < last_pulled_ + kPullTime;
+}
+
+Result<proto::Receipt> Restorer::once_for_all(const BlobId& blob,
+                                              const std::function<Result<proto::Receipt>()>& run) {
+  const auto [entry, is_first] = thirds_.try_emplace(blob);
+  if (is_first) entry->second = std::make_shared<Result<proto::Receipt>>(fail(Code::unavailable));
+  const auto outcome = entry->second;
+  if (!is_first) {
+    third_ended_.wait_for([&] { return !thirds_.contains(blob) || thirds_.at(blob) != outcome; });
+    return *outcome;
+  }
+  const Finally ended([&] {
+    thirds_.erase(blob);
+    third_ended_.notify_all();
+  });
+  return *outcome = run();
+}
+
 Result<proto::Receipt> Restorer::restore(const BlobSummary& blob, const Places& places, Need need,
                                          const std::optional<BlobId>& lender) {
   WICK_TRY(require_admitted(context_));
-  Result<proto::Receipt> receipt = Restoration(*this, blob, places, need, lender).run();
+  const auto run = [&] { return Restoration(*this, blob, places, need, lender).run(); };
+  Result<proto::Receipt> receipt = need == Need::third_copy ? once_for_all(blob.id, run) : run();
   const bool is_holder = places.empty() || std::ranges::count(places, context_.self) > 0;
   if (!receipt && receipt.error().code == Code::corrupt && is_holder) unearther_.seek(blob);
   return receipt;

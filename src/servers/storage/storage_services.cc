@@ -17,6 +17,8 @@ constexpr size_t kMaxSecretSize = 64;
 constexpr size_t kReadWidth = 16;
 // After this a seal fails for lack of a chunk, and its writer sends that again.
 constexpr Duration kAwaitTime = 100ms;
+// A lone writer, the other holder and a third copy's two sources are no crowd.
+constexpr size_t kCrowdOfWriters = 5;
 
 Result<std::vector<Chunk>> chunks_in(const Bytes& bulk, const proto::StoreRequest& request, Hasher& hasher) {
   const auto malformed = [] { return fail(Code::invalid, "the upload's chunks are malformed"); };
@@ -94,12 +96,22 @@ Result<void> Storage::verify(Call& call) {
 }
 
 Result<void> Storage::relay(proto::StoreRequest request, const Bytes& bulk) {
-  // In a crowd the chunk would time out on its way, so the writer sends both copies.
+  // In a crowd the writers have capacity to spare, and the servers have none, so they send both copies.
   kernel::Ranges* own = kernel::Ranges::of(context_.session.kernel());
-  if (own != nullptr && own->gives_turns()) return fail(Code::busy);
+  if (own != nullptr && own->senders_waiting() >= kCrowdOfWriters) return fail(Code::busy);
   const proto::ServerRecord* other = find_server(*context_.session.locator().known(), request.relay_to());
   if (other == nullptr) return fail(Code::unavailable);
-  const Via via{context_.loop().now() + kRelayTime, WICK_TRY(Port::from_wire(other->port())), bulk};
+  const Via via{.deadline = context_.loop().now() + kRelayTime,
+                .to = WICK_TRY(Port::from_wire(other->port())),
+                .bulk = bulk,
+                .stretch_until = kNever};
+  // So they do while the other holder's turns are too few for the chunks that are waiting here.
+  std::multiset<Instant>& under_way = relays_[other->id()];
+  const Instant now = context_.loop().now();
+  if (!under_way.empty() && now > *under_way.begin() + kRelayTime &&
+      now < context_.session.file_cache().holders.takes_turns_until(*via.to))
+    return fail(Code::busy);
+  const Finally ended([&, entry = under_way.insert(now)] { under_way.erase(entry); });
   request.clear_relay_to();
   // Through a courier, a long stream stays off both servers' first loops.
   Kernel& kernel = context_.session.file_cache().couriers.kernel_for(other->id(), bulk.size(),
@@ -414,6 +426,7 @@ Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*r
   usage.set_free_for_thirds(holdings_.shelves().most_room(Need::third_copy));
   usage.set_owes_copies(holdings_.shelves().owes_copies());
   usage.set_disks(holdings_.shelves().size());
+  usage.set_is_fetching(restorer_.is_fetching());
   usage.set_stored(holdings_.shelves().stored());
   usage.set_saw_unevenness(survey_.saw_unevenness());
   return usage;

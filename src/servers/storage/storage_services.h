@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/file.wick.h"
 #include "servers/storage/blob_owners.h"
@@ -66,6 +67,7 @@ class Storage : public proto::StorageService {
   ServerContext& context_;
   // Each store in progress, and whether its upload has been released since.
   std::multimap<BlobId, bool> storing_;
+  std::map<ServerId, std::multiset<Instant>> relays_;  // When each that is under way began.
   Holdings& holdings_;
   Repairer& repairer_;
   BlobOwners owners_;
