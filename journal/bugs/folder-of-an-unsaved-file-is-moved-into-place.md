@@ -8,8 +8,10 @@
 
 **Fix.** It keeps the file's place too, and a folder's rename checks each such file below it. A new file that was never saved has no name that could be removed to clear the error, so it fails one rename only.
 
+At first such a new file was kept by its serial too. An outside test showed that a retry, which has another serial, did not clear it: `echo new > t/f.tmp && mv t/f.tmp t/f && mv t result` failed with the old error. It is now kept by its place, and any save there clears it.
+
 **Cost.** A lookup for each such file. No folder above it can be renamed on that mount until the file is saved or removed.
 
 **Still open.** Another machine does not know of the failure. The servers may be the very thing that was away.
 
-**Tests.** `test_nor_is_its_folder` and the next in `tests/system/test_mount_given_up_drafts.py`.
+**Tests.** `test_nor_is_its_folder` and the next two in `tests/system/test_mount_given_up_drafts.py`.

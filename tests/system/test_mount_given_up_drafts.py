@@ -155,6 +155,17 @@ class GivenUpDrafts(MountTest):
         self.make_room()
         self.assertRaises(OSError, os.rename, self.b / name, self.b / "result")
 
+    def test_but_not_if_a_retry_has_saved_it(self):
+        name = self.new_name()
+        shell("mkdir temporary", self.a)
+        self.fill()
+        writer = self.holder(self.a, f"f = open('temporary/{name}', 'wb', 0); f.write(b'new')")
+        self.assertEqual(writer("f.close()"), "EDQUOT")
+        self.make_room()
+        shell(f"echo again > temporary/{name}; mv temporary/{name} temporary/frame; mv temporary result",
+              self.a)
+        self.assertEqual((self.b / "result/frame").read_text(), "again\n")
+
     def test_a_childs_close_does_not_end_a_log_that_has_no_room(self):
         (self.a / "log").write_text("first\n")
         script = self.holder(self.a, "f = open('log', 'ab', 0)")

@@ -41,9 +41,13 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
     const bool is_new = inode.entry.version == 0;
     if (place.parent && (!is_new || inode.entry.size > 0) && inode.entry.serial != 0 &&
         inode.entry.links <= 1 && writing.fate != Fate::dropped) {
-      if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
-      unsaved_[inode.entry.serial] = {is_new ? std::nullopt : std::optional(inode.entry.capability), cause,
-                                      place};
+      if (is_new) {
+        if (missing_.size() == kMostUnsaved) missing_.erase(missing_.begin());
+        missing_[place.key()] = {cause, place};
+      } else {
+        if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
+        unsaved_[inode.entry.serial] = {inode.entry.capability, cause, place};
+      }
     }
   }
   writing.spoil(state, std::move(cause), place);
@@ -61,7 +65,7 @@ void Failures::keep(const Inode& inode) {
 Result<void> Failures::check_is_saved(const Entry& stored) {
   const auto found = unsaved_.find(stored.serial);
   if (found == unsaved_.end()) return {};
-  if (!found->second.stored || !found->second.stored->same_object(stored.capability)) {
+  if (!found->second.stored.same_object(stored.capability)) {
     unsaved_.erase(found);
     return {};
   }
@@ -73,16 +77,29 @@ Result<void> Failures::check_all_are_saved(const Inode& folder, const StoredAt& 
   for (const auto& [serial, file] : unsaved_) {
     if (is_below(file.place, folder)) inside.emplace(serial, file);
   }
-  Result<void> outcome;
   for (const auto& [serial, file] : inside) {
     const std::optional<Entry> stored = WICK_TRY(stored_at(file.place));
     if (stored && stored->serial == serial) {
       WICK_TRY(check_is_saved(*stored));
-    } else if (unsaved_.erase(serial) > 0 && !stored && !file.stored) {
-      outcome = refusal_for(file.error);
+    } else {
+      unsaved_.erase(serial);
     }
   }
+  std::map<PlaceKey, Missing> lacking;
+  for (const auto& [key, file] : missing_) {
+    if (is_below(file.place, folder)) lacking.emplace(key, file);
+  }
+  Result<void> outcome;
+  for (const auto& [key, file] : lacking) {
+    const std::optional<Entry> stored = WICK_TRY(stored_at(file.place));
+    if (missing_.erase(key) > 0 && !stored) outcome = refusal_for(file.error);
+  }
   return outcome;
+}
+
+void Failures::note_saved(const Inode& inode) {
+  unsaved_.erase(inode.entry.serial);
+  if (inode.parent && !missing_.empty()) missing_.erase(Place{inode.parent, inode.entry.name}.key());
 }
 
 void Failures::note(const Error& cause) {

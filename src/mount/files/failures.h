@@ -28,7 +28,7 @@ class Failures {
   // saved is missing, and cannot be removed, so it fails only the first check. `stored_at` blocks.
   using StoredAt = std::function<Result<std::optional<Entry>>(const Place&)>;
   Result<void> check_all_are_saved(const Inode& folder, const StoredAt& stored_at);
-  void note_saved(const Inode& inode) { unsaved_.erase(inode.entry.serial); }
+  void note_saved(const Inode& inode);
   // Fails the job for a cause that has spoiled no draft yet.
   void note(const Error& cause);
   // For a call that was refused for want of servers. Its program may have taken that for an answer.
@@ -49,7 +49,12 @@ class Failures {
  private:
   enum class Output : uint8_t { passes, barred, withheld };
   struct Unsaved {
-    std::optional<Capability> stored;  // Nothing for a new file.
+    Capability stored;
+    Error error;
+    Place place;
+  };
+  // A new file that was never saved.
+  struct Missing {
     Error error;
     Place place;
   };
@@ -61,6 +66,7 @@ class Failures {
   std::optional<Error> first_;
   std::vector<InodeRef> held_;           // The first few.
   std::map<uint64_t, Unsaved> unsaved_;  // By serial.
+  std::map<PlaceKey, Missing> missing_;  // By place, since a retry makes another file there.
   Output output_ = Output::passes;
 };
 
