@@ -64,7 +64,9 @@ class FuseMount final : public Mount {
   std::chrono::steady_clock::time_point last_output_change() const override {
     return dispatcher_->tree.outputs.last_change();
   }
-  bool has_opened_output(pid_t thread) const override { return dispatcher_->tree.outputs.has_opened(thread); }
+  bool has_opened_output(pid_t thread, uint64_t held) const override {
+    return dispatcher_->tree.outputs.has_opened(thread, held);
+  }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }
   void wait_until_unmounted() override {
     ended_.wait_for([&] { return unmounted_; });

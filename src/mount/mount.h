@@ -69,7 +69,7 @@ class Mount {
   virtual bool was_written() const = 0;
   // As in `DeclaredOutputs`.
   virtual std::chrono::steady_clock::time_point last_output_change() const = 0;
-  virtual bool has_opened_output(pid_t thread) const = 0;
+  virtual bool has_opened_output(pid_t thread, uint64_t held) const = 0;
   // Whether a file is open, or a request has come since this was last asked.
   virtual bool in_use() = 0;
   // Blocks until Linux ends the connection.

@@ -41,21 +41,21 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
                               {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
                                fuse.lister_descriptor, fuse.turns_descriptor}));
     Mount* mount = served.get();
-    return process::JobMount{std::move(served),
-                             [mount] { return mount->lets_output_pass(); },
-                             std::bind_front(&Mount::settle, mount),
-                             [mount] { mount->stop(); },
-                             [mount] { mount->disconnect(); },
-                             [mount](const proto::Plan& plan) {
-                               mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),
-                                              plan.mounts(),
-                                              !plan.network() && !plan.licence_servers() &&
-                                                  plan.segments().empty() && plan.gpus() == 0);
-                               return mount->prepare_for(command_line_of(plan));
-                             },
-                             [mount] { return mount->was_written(); },
-                             [mount] { return mount->last_output_change(); },
-                             [mount](pid_t thread) { return mount->has_opened_output(thread); }};
+    return process::JobMount{
+        std::move(served),
+        [mount] { return mount->lets_output_pass(); },
+        std::bind_front(&Mount::settle, mount),
+        [mount] { mount->stop(); },
+        [mount] { mount->disconnect(); },
+        [mount](const proto::Plan& plan) {
+          mount->declare(
+              std::vector(plan.outputs().begin(), plan.outputs().end()), plan.mounts(),
+              !plan.network() && !plan.licence_servers() && plan.segments().empty() && plan.gpus() == 0);
+          return mount->prepare_for(command_line_of(plan));
+        },
+        [mount] { return mount->was_written(); },
+        [mount] { return mount->last_output_change(); },
+        [mount](pid_t thread, uint64_t held) { return mount->has_opened_output(thread, held); }};
   };
 }
 

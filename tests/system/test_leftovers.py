@@ -171,6 +171,14 @@ class Awaited(LeftoversTest):
                 self.killed_by(script, "--output=log", "--grace=1s")
                 self.assertEqual((self.b / "log").read_text(), "whole\n")
 
+    def test_nor_if_its_parent_has_then_made_another_output(self):
+        for way in ">>", ">":
+            with self.subTest(way):
+                (self.a / "frame").write_text(way)
+                script = f"exec {way} log 2>&1; echo start; ({MONITOR}) & exec cp frame out"
+                self.killed_by(script, "--output=log", "--output=out", "--grace=1s")
+                self.assertEqual((self.b / "out").read_text(), way)
+
     def test_nor_if_a_filter_gets_its_undeclared_log_in_another_way(self):
         for way in "mkfifo /tmp/f; cat < /tmp/f > log & exec 3> /tmp/f", "exec 3> >(cat > log)":
             with self.subTest(way):
@@ -181,6 +189,13 @@ class Awaited(LeftoversTest):
         for number, way in enumerate((">> logs/out 2>&1", "| cut -c1 > figures")):
             with self.subTest(way):
                 script = f"mkdir -p logs; ({MONITOR}) {way} & echo {number} > out"
+                self.killed_by(script, "--output=out", "--grace=1s")
+                self.assertEqual((self.b / "out").read_text(), f"{number}\n")
+
+    def test_even_if_that_pipeline_never_wakes(self):
+        for number, first in enumerate(("touch /tmp/log; tail -f /tmp/log", "sleep 1000")):
+            with self.subTest(first):
+                script = f"{first} | cat > figures & echo {number} > out"
                 self.killed_by(script, "--output=out", "--grace=1s")
                 self.assertEqual((self.b / "out").read_text(), f"{number}\n")
 
@@ -367,6 +382,25 @@ class Killed(LeftoversTest):
     @known_bug("a step that has inherited the command's own output leaves it short, though that is declared")
     def test_nor_is_the_commands_own_output(self):
         self.job(f"exec > out 2>&1; echo first; {SLEEPY} &", "--grace=1s", "--output=out", status=125)
+
+    def launch(self, code, *flags):
+        """Expects a Python launcher to fail that starts `step` by that code."""
+        (self.a / "start.py").write_text(f"import os; from subprocess import *; step = '{SLEEPY}'; {code}")
+        self.job("python3 start.py", "--grace=1s", *flags, status=125)
+
+    @known_bug("a step that a launcher's child has put in the background leaves its declared output short")
+    def test_nor_is_one_that_a_launcher_has_handed_to_its_grandchild(self):
+        self.launch("run(step + ' &', shell=True, stdout=open('out', 'w'), stderr=STDOUT)", "--output=out")
+
+    @known_bug("a step leaves its file short if a launcher renames that to a declared output")
+    def test_nor_one_that_it_has_handed_on_under_another_name(self):
+        self.launch("Popen(step, shell=True, stdout=open('part', 'w'), stderr=STDOUT); "
+                    "os.rename('part', 'out')", "--output=out")
+
+    @known_bug("a step that was started after its pipe's reader leaves an undeclared file short")
+    def test_nor_the_file_of_a_reader_that_it_has_started_first(self):
+        self.launch("reader = Popen('cat', stdin=PIPE, stdout=open('list', 'w')); "
+                    "Popen(step, shell=True, stdout=reader.stdin)")
 
     def test_the_commands_own_failure_keeps_its_status(self):
         done = self.job("while :; do :; done & exit 3", "--grace=0s", status=3)

@@ -86,12 +86,14 @@ void DeclaredOutputs::note_close(const Inode& file, pid_t thread, const Processe
     parent.had_as_stream = processes.writes_to(thread, STDOUT_FILENO, file.number) ||
                            processes.writes_to(thread, STDERR_FILENO, file.number);
   }
-  if (parent.has_only_handed_on()) parent.children.merge(processes.children_of(closer.process));
+  if (!parent.has_only_handed_on()) return;
+  // A child's descriptors cannot be read here, since it may be in `execve`.
+  for (const pid_t child : processes.children_of(closer.process)) parent.children.emplace(child, file.number);
 }
 
-bool DeclaredOutputs::has_opened(pid_t thread) const {
+bool DeclaredOutputs::has_opened(pid_t thread, uint64_t held) const {
   const auto has_handed_on = [&](const Parent& parent) {
-    return parent.has_only_handed_on() && parent.children.contains(thread);
+    return parent.has_only_handed_on() && parent.children.contains({thread, held});
   };
   return thread != 0 && std::ranges::any_of(uses_ | std::views::values, [&](const Use& use) {
            return declares(use.place) &&

@@ -69,8 +69,9 @@ class DeclaredOutputs {
   std::chrono::steady_clock::time_point last_change() const;
   // For the close of a descriptor that can write. Never blocks.
   void note_close(const Inode& file, pid_t thread, const Processes& processes);
-  // It counts as its own open if its parent has opened the output only to hand it on.
-  bool has_opened(pid_t thread) const;
+  // It counts as its own open if its parent has opened the output only to hand it on, and that is the file
+  // which it holds. `held` is an inode number.
+  bool has_opened(pid_t thread, uint64_t held) const;
   // Whether a draft there waits for the job's outcome, as one in a hidden directory's place must too.
   bool holds(const Place& place) const { return covers(place) || hides_directory(place); }
   // The place's own path, and the declared ones that were found to lead to it.
@@ -106,7 +107,7 @@ class DeclaredOutputs {
 
     bool had_as_stream = false;
     size_t unseen_closes = 0;
-    std::set<pid_t> children;
+    std::set<std::pair<pid_t, uint64_t>> children;  // Each with the file's inode number.
   };
   // Of a place with an output's last name. Whether it is that output may be found out only afterwards.
   struct Use {

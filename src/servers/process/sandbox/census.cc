@@ -69,7 +69,7 @@ std::string path_of(const fs::path& thread, uint64_t descriptor) {
   return fs::read_symlink(thread / "fd" / std::to_string(descriptor), error);
 }
 
-bool is_resting(const fs::path& thread, const std::string& status) {
+bool is_resting(const fs::path& thread, const std::string& status, bool& is_asleep) {
   if (status.contains("\nState:\tT")) return true;
   std::istringstream call(read_file(AT_FDCWD, thread / "syscall"));
   long number = -1;
@@ -77,6 +77,7 @@ bool is_resting(const fs::path& thread, const std::string& status) {
   // A process that has made itself undumpable shows no call.
   if (call.view().empty()) return status.contains("\nState:\tS");
   if (!(call >> number >> std::hex >> descriptor)) return false;
+  is_asleep |= number == SYS_nanosleep || number == SYS_clock_nanosleep || number == SYS_restart_syscall;
   if (std::ranges::count(kWaits, number) > 0) return true;
   // A named pipe looks like a file, except for where in Linux its user sleeps.
   const std::string place = read_file(AT_FDCWD, thread / "wchan");
@@ -114,7 +115,8 @@ std::optional<SeenProcess> read_process(const fs::path& folder, OpenFiles& files
     lives = true;
     process.switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
     process.is_doomed |= has_signal(status, "\nShdPnd:", SIGKILL);
-    process.is_resting = process.is_resting && !process.is_doomed && is_resting(thread, status);
+    process.is_resting =
+        process.is_resting && !process.is_doomed && is_resting(thread, status, process.is_asleep);
     if (files.by_descriptor.empty()) files = read_open_files(thread);
     return false;
   });
@@ -279,6 +281,7 @@ Census take_census(const JobFiles& job) {
           process.written_file = file_writers[pid] = path;
         if (!job.outputs.contains(fs::path(path).filename())) continue;
         process.held_output = path;
+        process.held_outputs.insert(file.inode);
         process.holds_it_as_stream &= has_as_stream(files, file);
         // What a filter reads does not go to its standard error.
         if (descriptor != STDERR_FILENO) output_writers[pid] = path;

@@ -23,7 +23,8 @@ struct SeenProcess {
 
   // A file with a declared output's name that it has open for writing.
   std::optional<std::string> held_output;
-  bool holds_it_as_stream = true;  // Each such file is its standard output or error.
+  std::set<uint64_t> held_outputs;  // The inode numbers of all such files.
+  bool holds_it_as_stream = true;   // Each such file is its standard output or error.
   // These four are only for one that is not awaited. A *stage* can write to a pipe that an awaited one
   // reads, other than the pipe which the command gave its own output to.
   bool is_stage = false;
@@ -33,6 +34,7 @@ struct SeenProcess {
 
   uint64_t started = 0;    // In clock ticks.
   bool is_resting = true;  // Each thread is waiting for a time, for input or for another process.
+  bool is_asleep = false;  // One of them waits only for a time.
   bool is_doomed = false;  // It has been sent SIGKILL.
   uint64_t switches = 0;   // This changes whenever a thread has run and gone back to sleep.
   uint64_t ticks = 0;      // Of processor time, with that of the children that have ended.

@@ -363,7 +363,7 @@ class Keeper {
     if (!leftovers_) return send_note(socket_, exited);
     exited.is_cut_short = leftovers_->fail_the_task();
     exited.first_cut = leftovers_->first_cut().value_or(exited.first_cut);
-    const std::set<pid_t>& holders = leftovers_->killed_holders();
+    const std::set<OutputHolder>& holders = leftovers_->killed_holders();
     std::copy_n(holders.begin(), std::min(holders.size(), exited.killed_holders.size()),
                 exited.killed_holders.begin());
     const Descriptor report(memfd_create("report", MFD_CLOEXEC));

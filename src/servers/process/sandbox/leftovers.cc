@@ -103,18 +103,25 @@ Leftovers::Clock::duration Leftovers::look() {
 }
 
 // Beside declared outputs, another file may be a monitor's figures, which must not cost the task those. So
-// its stages are told by waiting: a step wakes and ends, whereas a monitor wakes and stays.
+// its stages are told by waiting: a step wakes and ends, whereas a monitor wakes and stays. One that waits
+// for input, as `tail -f` does, may never wake.
 bool Leftovers::awaits_sleeper() {
-  std::map<std::string, bool> is_asleep;
+  // The pipeline must be left the time to end.
+  const auto longest =
+      std::min<Clock::duration>((1 + kGracePeriodsToWake) * grace_, kLongestWait / 2 - grace_);
+  if (waited_ <= grace_ || waited_ > longest) return false;
+  std::map<std::string, bool> is_idle;
+  std::set<std::string> will_wake;
   for (const pid_t pid : others_.members) {
     const SeenProcess& process = census_.at(pid);
-    if (process.fed_file && !fed_result(process))
-      is_asleep.try_emplace(*process.fed_file, true).first->second &= !working_.contains(pid);
+    if (!process.fed_file || fed_result(process)) continue;
+    is_idle.try_emplace(*process.fed_file, true).first->second &= !working_.contains(pid);
+    if (process.is_asleep) will_wake.insert(*process.fed_file);
   }
   bool awaits = false;
-  for (const auto& [file, asleep] : is_asleep) {
-    if (asleep) awaits |= !has_woken_[file];
-    if (!asleep && has_woken_.contains(file)) has_woken_[file] = true;
+  for (const auto& [file, idle] : is_idle) {
+    if (idle && will_wake.contains(file)) awaits |= !has_woken_[file];
+    if (!idle && has_woken_.contains(file)) has_woken_[file] = true;
   }
   return awaits;
 }
@@ -128,15 +135,12 @@ bool Leftovers::are_over() {
   waited_ += step;
   others_had_ += step;
   if (!is_held_up_) idled_ += step;
-  const bool has_sleeper = waited_ > grace_ && awaits_sleeper();
-  if (has_sleeper) idled_ = others_had_ = {};
+  if (awaits_sleeper()) idled_ = others_had_ = {};
   const bool all_idle = awaited_.is_idle && others_.is_idle && !is_held_up_;
 
   const bool others_work = !others_.is_idle && !others_.members.empty() && others_had_ > grace_ + kTimeToRest;
   const bool is_too_late = waited_ > kLongestWait && (all_idle || waited_ > kLongestWait + kTimeToRest);
-  const bool has_overslept = has_sleeper && waited_ > grace_ + kGracePeriodsToWake * grace_ + kTimeToRest;
-  if (others_work || is_too_late || has_overslept ||
-      (others_.members.empty() && all_idle && idled_ >= grace_)) {
+  if (others_work || is_too_late || (others_.members.empty() && all_idle && idled_ >= grace_)) {
     condemn(others_);
     condemn(awaited_);
     return true;
@@ -146,8 +150,7 @@ bool Leftovers::are_over() {
         others_.members, [&](pid_t pid) { return static_cast<bool>(std::invoke(fact, census_.at(pid))); });
   };
   const bool is_put_off = any_other(&SeenProcess::may_add_to_result);
-  // The wait for a sleeper is long, so it counts against the time limit.
-  if (is_put_off && !has_sleeper) put_off_ += step;
+  if (is_put_off) put_off_ += step;
   if (others_.members.empty() || !((all_idle && !is_put_off) || (others_.is_idle && others_had_ > grace_)))
     return false;
   condemn(others_);
@@ -169,7 +172,7 @@ void Leftovers::condemn(const Group& group) {
     const SeenProcess& process = census_.at(pid);
     if (process.is_doomed) continue;
     killed_[pid] = process.name;
-    if (process.held_output) killed_holders_.insert(pid);
+    for (const uint64_t output : process.held_outputs) killed_holders_.insert({pid, output});
     if (failure_) continue;
     const auto name_of = [](const std::string& file) { return file.empty() ? "a file" : quoted_name(file); };
     if (process.written_file) {

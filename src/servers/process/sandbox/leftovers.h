@@ -19,6 +19,7 @@
 #include <string>
 
 #include "servers/process/sandbox/census.h"
+#include "servers/process/sandbox/notes.h"
 
 namespace wick::process {
 
@@ -45,7 +46,7 @@ class Leftovers {
   // When a stage was first killed. A result that has changed since may be short.
   std::optional<Clock::time_point> first_cut() const { return first_cut_; }
   // Those that were killed with a declared output open. One that had opened it itself was making it.
-  const std::set<pid_t>& killed_holders() const { return killed_holders_; }
+  const std::set<OutputHolder>& killed_holders() const { return killed_holders_; }
   // It names every process that was killed, and is empty if all have ended well by themselves.
   std::string report() const;
 
@@ -92,7 +93,7 @@ class Leftovers {
   std::map<pid_t, std::string> killed_;
   std::optional<std::string> failure_;
   std::optional<Clock::time_point> first_cut_;
-  std::set<pid_t> killed_holders_;
+  std::set<OutputHolder> killed_holders_;
 };
 
 }  // namespace wick::process

@@ -401,7 +401,9 @@ class LinuxSandbox final : public Sandbox {
           "output may be missing, since the command exited without waiting for a pipeline, "
           "which changed an output after one of its stages had been killed");
     } else if (succeeded && mount_.connection &&
-               std::ranges::any_of(exited.killed_holders, mount_.has_opened_output)) {
+               std::ranges::any_of(exited.killed_holders, [&](const OutputHolder& holder) {
+                 return mount_.has_opened_output(holder.process, holder.inode_number);
+               })) {
       ending.set_cause(Ending::NOT_SAVED);
       ending.set_reason(
           "output may be missing, since the command exited without ending or waiting for a process "

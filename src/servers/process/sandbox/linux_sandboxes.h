@@ -22,7 +22,7 @@ struct JobMount {
   std::function<std::string(const proto::Plan&)> prepare;
   std::function<bool()> was_written;
   std::function<std::chrono::steady_clock::time_point()> last_output_change;
-  std::function<bool(pid_t)> has_opened_output;
+  std::function<bool(pid_t, uint64_t inode_number)> has_opened_output;
 };
 
 struct FuseConnection {

@@ -16,6 +16,13 @@
 
 namespace wick::process {
 
+struct OutputHolder {
+  pid_t process = 0;
+  uint64_t inode_number = 0;
+
+  auto operator<=>(const OutputHolder&) const = default;
+};
+
 struct Note {
   enum class Kind : uint8_t {
     // To the launcher, with the new sandbox's socket and perhaps a network namespace. `value`: has network.
@@ -58,7 +65,7 @@ struct Note {
   bool is_cut_short = false;  // With `exited`, whether the leftovers fail the task.
   // With `exited`: see `Leftovers`. Of the holders it has the first few, since an opener precedes its heirs.
   std::chrono::steady_clock::time_point first_cut = std::chrono::steady_clock::time_point::max();
-  std::array<pid_t, 64> killed_holders{};
+  std::array<OutputHolder, 128> killed_holders{};
   uint64_t cpu_us = 0;
   uint64_t peak_memory = 0;
   std::array<char, 256> text{};
