@@ -46,9 +46,16 @@ In the simulator, by `tests/file/slow_ways_in_test.cc` on two seeds, with 2% los
 - **The first megabyte delays the first turn,** so all holders seemed late. Calling the hedges off took eight saves, on a short queue in the simulator, from 2.4 and 2.5 bytes received for each to 2.1.
 - **A new leader asked again for a third copy,** and waited so long for memory that the first was erased meanwhile. The two requests now share one result.
 - **2% loss was not why a large file cost half as much again.** On two cores shared with ten busy loops, a put of 48 MB sent 1.2 to 2.0 bytes for each with loss, and 1.2 to 1.9 without. On free cores it sent 1.1 to 1.2 either way.
-  A relay that took 400 ms was dropped, and the writer then sent both copies for 2 s. Loss only made that likelier.
+  The servers received hardly more, so the writer had stopped relaying. By the code, it does so for 2 s once a relay has taken 400 ms.
 
 ## What is left
 
 **The first megabyte.** A server that has never seen its link full lets two senders put one each in the queue. At 50 Mbit/s that delays a few lookups by up to 0.3 s. At 20 Mbit/s with a deep queue it can change leaders, once,
 in the first seconds. A smaller opening would slow every lone save on a fast link.
+
+**A starved writer still sends both copies.** On those two busy cores it sent 1.1 to 2.0 bytes for each after the change too. The relay's own deadline now follows progress, but the writer gives a silent holder only 400 ms.
+
+**Tiles and saves together,** at 20 Mbit/s and four times the capacity, failed no job in three runs. Reads got 50 to 57% of the links, and saves 53 to 68%. With a queue of 1 s there were 29 new leaders, all in the first 5 s. With 5 ms there were
+0 and 9, the latter on cores that were 98% busy.
+
+**Tails.** A lookup's p99 was 43, 160 and 51 ms with queues of 5, 100 and 500 ms. Probes were quick again 0 to 10 s after the load, while its saves went on for 30 s.

@@ -3,7 +3,7 @@
 **Found by** an outside test of slow links.
 
 **How it showed.** With 50 Mbit/s and a queue of 500 ms into each server, a few dozen saves used half of the links and made 81 new leaders. With a queue of 5 ms, writers sent each byte over 20 times.
-A server that caught up through 20 Mbit/s was sent its files three times. On a busy machine, a writer sent a large file twice where once is enough, which had been put down to 2% loss.
+A server that caught up through 20 Mbit/s was sent its files three times.
 
 **Cause.** Turns began only at 16 channels, and copies took none. A relay had 400 ms, a fetch 10 s and a leader's request 15 s, however well they were going.
 
