@@ -14,5 +14,7 @@ Three things made a leader that was late get more calls.
 A check may now wait two round trips in place of one, if the renewal under way is older than a lease. Behind such a lasting queue, a lost request costs up to 1 s. A job's first use of an idle group pays a round trip that the
 needless renewals sometimes saved.
 
+With the first fix alone, the same machines carried that load with no such fall. **It is not the whole cure:** on others, a leader that its host starved was still buried, by the renewals and their repeats. Only full size has shown that, so it has no test.
+
 Our first test of the checks passed without the fix. It checked one file, and checks of the same file already shared a call while the leader was prompt.
 With 50 ms in place of 100, jobs beside a paced crowd became 4% slower than `Pacing.JobsTakeAtMostTwiceAsLongAndTheCrowdGetsTheRest` allows.
