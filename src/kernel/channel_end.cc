@@ -106,6 +106,10 @@ Timestamps ChannelEnd::read_timestamps(Reader& reader) {
   if (echo == kNoEcho) return {*clock_to_echo_, std::nullopt};
   const Duration believed = round_trip_.add(between(echo, reading_at(last_heard_)), last_heard_);
   endpoint_.usual_round_trip = round_trip_.shortest();
+  if (endpoint_.favours(peer_)) {
+    const Duration delay = believed - round_trip_.path() - endpoint_.socket().waited();
+    endpoint_.intake_turns().link().on_server_heard(delay, last_heard_);
+  }
   if (outflow_) outflow_->on_round_trip(believed);
   on_round_trip(believed);
   return {*clock_to_echo_, echo};

@@ -103,6 +103,34 @@ TEST_P(SlowWaysIn, NorDoAFewSaves) {
   });
 }
 
+TEST_P(SlowWaysIn, AWriterWhoseOwnLinkIsSlowHoldsUpNoOther) {
+  run(2, [&] {
+    const std::vector<std::string> writers = cluster_->names(Role::workstation);
+    cluster_->world().network() = {.delay = 2ms,
+                                   .uplinks = {{cluster_->machine(writers[0]).ip(), {2'500'000, 200}}}};
+    // The servers learn their new distance meanwhile.
+    cluster_->loop().sleep_for(25s);
+    uint64_t seed = 0;
+    const auto time_saves = [&] {
+      double took = 0;
+      for (int count = 0; count < 4; ++count) {
+        cluster_->loop().sleep_for(300ms);
+        count_from_now();
+        cluster_->on(writers[1], [&](Client& client) { save(client, ++seed, 1 << 20); });
+        took += seconds();
+      }
+      return took;
+    };
+    time_saves();
+    const double alone = time_saves();
+    Threads slow(cluster_->loop());
+    slow.spawn([&] { cluster_->on(writers[0], [&](Client& client) { save(client, 100, 2 << 20); }); });
+    EXPECT_LT(time_saves(), 1.3 * alone);
+    slow.join();
+    EXPECT_LT(time_saves(), 1.3 * alone);
+  });
+}
+
 TEST_P(SlowWaysIn, AShortQueueDoesNotKeepOverflowing) {
   run(8, [&] {
     slow_down(kShallow);

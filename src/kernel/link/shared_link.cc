@@ -20,6 +20,8 @@ constexpr Duration kLull = 1s;
 constexpr Duration kTimeForOpening = 60ms;
 constexpr Duration kSlownessMemory = 10min;
 constexpr Duration kLongestSlowQueue = 20ms;
+constexpr Duration kHeartbeatsApart = 80ms;
+constexpr Duration kDelayOfAQueue = 4ms;
 constexpr int64_t kTurnsInWindow = 16;
 // If the room is another loop's, this one looks again after so long.
 constexpr Duration kPauseForOthers = 500us;
@@ -112,8 +114,6 @@ void SharedLink::count_channel(uint32_t* period, Instant now) {
     channels_before_ = now < period_ends_ + kLull ? channels_ : 0;
     const auto waiting = static_cast<size_t>(waiting_.load(std::memory_order_relaxed));
     const bool is_lull = now > last_held_ + kLull;
-    const int64_t carried = count_carried(0);
-    carried_in_period_ = carried - std::exchange(carried_before_, carried);
     if (now < slow_until_ && !is_lull) slow_until_ = now + kSlownessMemory;
     if (channels_before_ < kCrowd && now >= slow_until_ &&
         (way_ == Way::out ? is_lull : waiting < kLeastWaitingToComeIn))
@@ -127,7 +127,6 @@ void SharedLink::count_channel(uint32_t* period, Instant now) {
     ++period_;
     period_ends_ = now + kPeriod;
   }
-  if (now < slow_until_ && is_fast(count_carried(0) - carried_before_, kPeriod)) slow_until_ = Instant::min();
   if (period != nullptr && std::exchange(*period, period_) != period_ && ++channels_ >= kCrowd)
     window_.tighten();
 }
@@ -153,9 +152,16 @@ void SharedLink::on_arrived(int64_t bytes) {
 void SharedLink::on_full(int64_t carried, Duration took, Duration path, bool overflowed, Instant now) {
   if (is_fast(carried, took)) return;
   const std::scoped_lock lock(mutex_);
+  // The queue is the sender's own, if other servers' packets get by it.
+  if (now < server_was_prompt_ + kHeartbeatsApart && now > server_was_late_ + kHeartbeatsApart) return;
   count_channel(nullptr, now);
   slow_until_ = now + kSlownessMemory;
   if (overflowed || !window_.is_tight()) window_.on_full(carried, took, path);
+}
+
+void SharedLink::on_server_heard(Duration delay, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  (delay < kDelayOfAQueue ? server_was_prompt_ : server_was_late_) = now;
 }
 
 bool SharedLink::is_only_slow(Instant now) {
@@ -207,10 +213,18 @@ void SharedLink::on_receipt(const Receipt& receipt, Instant now) {
   if (window_.is_tight() && !was_tight) last_held_ = now;
   if (was_stalled || !window_.is_tight()) size_turns();
   if (now >= slow_until_) return;
+  // The span is short, so that a link which is fast after all shows that within one save.
+  const Duration span = 2 * std::min(receipt.path, kLull) + kLongestSlowQueue;
+  const int64_t carried = count_carried(0) - carried_before_;
+  if (const Duration took = now - span_began_; took >= span) {
+    carried_in_span_ =
+        static_cast<int64_t>(static_cast<double>(carried) * (std::chrono::duration<double>(span) / took));
+    carried_before_ += carried;
+    span_began_ = now;
+    if (is_fast(carried, took)) slow_until_ = Instant::min();
+  }
   // A turn that its sender no longer needs comes back at once, and would pass for room on the link.
-  const int64_t carried = std::max(carried_in_period_, count_carried(0) - carried_before_);
-  window_.keep_under(carried * ((2 * std::min(receipt.path, kLull) + kLongestSlowQueue) / 1ms) /
-                     (kPeriod / 1ms));
+  window_.keep_under(std::max(carried_in_span_, count_carried(0) - carried_before_));
 }
 
 }  // namespace wick::kernel

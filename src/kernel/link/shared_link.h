@@ -61,7 +61,9 @@ class SharedLink {
   // The way in was full while it carried so little. Unless that is fast enough to take an opening in a
   // moment, even a lone sender then takes turns, until the link proves faster or has long had room.
   void on_full(int64_t carried, Duration took, Duration path, bool overflowed, Instant now);
-  // Whether that is so, with no crowd.
+  // Another server's round trip has taken so much longer than its path.
+  void on_server_heard(Duration delay, Instant now);
+  // Whether the link is slow, with no crowd.
   bool is_only_slow(Instant now);
   // For the channels that may begin to send without asking, and how much each of them may then send.
   void count_openers(int64_t change) { openers_.fetch_add(change, std::memory_order_relaxed); }
@@ -110,8 +112,11 @@ class SharedLink {
   size_t channels_ = 0;
   size_t channels_before_ = 0;  // In the last period.
   int64_t expected_ = 0;
-  int64_t carried_before_ = 0;     // This period.
-  int64_t carried_in_period_ = 0;  // The last one.
+  Instant span_began_;           // While the link is slow, what it carries is counted in spans.
+  int64_t carried_before_ = 0;   // This span.
+  int64_t carried_in_span_ = 0;  // The last one.
+  Instant server_was_prompt_ = Instant::min();
+  Instant server_was_late_ = Instant::min();
   Instant slow_until_ = Instant::min();
 };
 
