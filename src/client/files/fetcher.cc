@@ -212,9 +212,12 @@ Result<void> Fetcher::accept(Wanted& wanted, const Pool::Sent& sent) {
 }
 
 void Fetcher::note_link(const Candidate& holder) {
+  if (wait_at(holder) >= kWaitOfAFullLink) links_full_until_ = loop_.now() + kFullLinksMemory;
+}
+
+Duration Fetcher::wait_at(const Candidate& holder) {
   const kernel::LinkQueue queue = ranges_.queue_at(holder.port);
-  if (loop_.now() < queue.until && queue.wait >= kWaitOfAFullLink)
-    links_full_until_ = loop_.now() + kFullLinksMemory;
+  return loop_.now() < queue.until ? queue.wait : Duration();
 }
 
 Places Fetcher::places_of(const OpenFile& file) const {
@@ -252,6 +255,8 @@ Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool ma
   if (pool_ && pool_->in_crowd()) race.patience = race.limit = pool_->patience_in_crowd();
   const bool is_timed = pool_ && pool_->runs_frames() && (wanted.is_part() || wanted.position.level > 0);
   if (is_timed) put_faster_first(race);
+  // An offer is for the tracker, which is the first holder.
+  if (!is_timed && wanted.is_part() && wanted.request.offer().port().empty()) spare_full_link(race);
   if (may_ask_catalogue) race.candidates.push_back(Candidate::last_resort());
   return holders_.race(race, [&](const Candidate& candidate) {
     if (candidate.kind != Candidate::Kind::holder) return from_new_places(wanted, places);
@@ -265,13 +270,18 @@ Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool ma
 void Fetcher::put_faster_first(Race& race) {
   if (race.candidates.size() < 2) return;
   const auto expected = [&](const Candidate& holder) {
-    const kernel::LinkQueue queue = ranges_.queue_at(holder.port);
-    return std::max({times_.expected(holder.server), times_.usual(),
-                     loop_.now() < queue.until ? queue.wait : Duration()});
+    return std::max({times_.expected(holder.server), times_.usual(), wait_at(holder)});
   };
   if (expected(race.candidates[0]) > 2 * expected(race.candidates[1]))
     std::swap(race.candidates[0], race.candidates[1]);
   race.first_limit = std::max(kLeastWaitForAPart, kTimesOfTheOtherHolder * expected(race.candidates[1]));
+}
+
+// Files are placed by chance, so some servers' links fill while others have room.
+void Fetcher::spare_full_link(Race& race) {
+  std::vector<Candidate>& holders = race.candidates;
+  if (holders.size() >= 2 && wait_at(holders[0]) > kWaitOfAFullLink + 2 * wait_at(holders[1]))
+    std::swap(holders[0], holders[1]);
 }
 
 // Neighbouring lanes have different couriers, and a holder has channels to few.

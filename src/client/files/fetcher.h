@@ -57,6 +57,7 @@ class Fetcher {
   Result<Hash> hash_above(const Wanted& wanted, Position position);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
   void put_faster_first(Race& race);
+  void spare_full_link(Race& race);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
   Result<void> by_range(Wanted& wanted, const Candidate& holder);
   Result<void> accept_from(const Candidate& holder, Wanted& wanted, const Pool::Sent& sent);
@@ -65,6 +66,8 @@ class Fetcher {
   Result<Pool::Source> from_pool(Wanted& wanted);
   Result<void> accept(Wanted& wanted, const Pool::Sent& sent);
 
+  // For each turn on its link, as it last said.
+  Duration wait_at(const Candidate& holder);
   void note_link(const Candidate& holder);
   Places places_of(const OpenFile& file) const;
   Result<std::vector<Candidate>> holders_at(const Places& places, uint64_t turn, Instant deadline);
