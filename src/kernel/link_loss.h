@@ -16,11 +16,22 @@ class LinkLoss {
     if (!prefix || (prefix->type != PacketType::to_server && prefix->type != PacketType::to_client)) return;
     const auto number = Reader(datagram.substr(kPrefixSize)).number<uint64_t>();
     const bool is_short = datagram.size() < kMaxFrames;
-    const Last last =
-        std::exchange(last_[prefix->channel % last_.size()], {is_short ? prefix->channel : 0, number});
-    if (!is_short || last.channel != prefix->channel) return;
+    Last& last = last_[prefix->channel % last_.size()];
+    if (last.channel != prefix->channel) last = {prefix->channel};
+    const auto step = static_cast<int64_t>(number - std::exchange(last.number, number));
+    const bool was_short = std::exchange(last.is_short, is_short);
+    // Short packets overtake a burst that a helper thread is still sending.
+    if (!is_short && number < last.gap_ends && last.gaps > 0) {
+      --last.gaps;
+      --sent_;
+    }
+    if (!is_short || !was_short) return;
     // A packet that comes late makes up for the gap that it left.
-    sent_ += std::clamp(static_cast<int64_t>(number - last.number), -kLongestRun, kLongestRun);
+    sent_ += std::clamp(step, -kLongestRun, kLongestRun);
+    if (step > 1) {
+      last.gaps = std::min(last.gaps + std::min(step, kLongestRun) - 1, kMostGaps);
+      last.gap_ends = number;
+    }
     if (++heard_ < kEnough || now < period_began_ + kPeriod) return;
     shares_ = {1 - static_cast<double>(heard_) / static_cast<double>(std::max(sent_, heard_)), shares_[0]};
     sent_ = heard_ = 0;
@@ -35,12 +46,16 @@ class LinkLoss {
   struct Last {
     ChannelId channel = 0;
     uint64_t number = 0;
+    bool is_short = false;
+    int64_t gaps = 0;  // Packets before `gap_ends` that have been counted as lost.
+    uint64_t gap_ends = 0;
   };
 
   static constexpr Duration kPeriod = 500ms;
   static constexpr int64_t kEnough = 32;
   // A longer run of losses was an outage.
   static constexpr int64_t kLongestRun = 8;
+  static constexpr int64_t kMostGaps = 64;
 
   std::array<Last, 64> last_{};
   int64_t sent_ = 0;
