@@ -26,6 +26,11 @@ Real processes, a factor of 4, one run each of 12 to 30 s, on a machine whose lo
 The second row is worse than the first for bytes, since its runs were shorter, and the guesses cost a fixed amount for each job.
 Sending answers in parts was measured in the simulator, with eight readers behind a queue of 40 KB: 0.60 to 0.73 of the link without it, and 0.80 to 0.84 with it and rarer drains.
 
+[The manual](../docs/performance.md#slow-links) has the final figures, in turns with 0.5.0 on a quiet machine. The shallow queue then dropped 1 to 3%.
+
+**Uneven links.** A simulated cluster then used only 0.74 of its links on one seed, and from 0.82 to 1.21 on seven others. The windows were right: chance had put most first copies on two servers of four, and only frames chose between holders.
+Any reader of a part now goes to the second holder while the first one's link is much fuller. The same eight seeds give 1.07 to 1.23. The figures of real processes are from before that.
+
 ## What was tried and dropped
 
 | Idea | What came of it |
@@ -37,13 +42,15 @@ Sending answers in parts was measured in the simulator, with eight readers behin
 | Loss without delay is the path's own | In a gross overflow only the tracers in front of bursts return, and those meet no queue. The window grew to 4 MB, and 20 times as much was dropped |
 | A small first window for the way in too | Senders that had stopped looked like an overflow while it grew, and a crowd got 0.15 of its link |
 | The channel's usual shortest round trip as the path | It creeps up by 1/64 with each sample, so it follows a queue within milliseconds |
+| Gentler cuts, quicker regrowth, or more tolerance of loss, behind a queue of 40 KB | None moved 0.80 of the link. Pacing bursts at 4/3 of the window's rate, in place of 8/7, gave 0.81 to 0.85 |
 | Refusing all guesses on a full link | Not built. A cold compiler would come a chunk at a time, and find no peers |
 
 **A wrong turn.** The first receipts that told of missing packets reported 68% loss on a clean, fast link. A tracer had overtaken its burst, which a helper thread was still encrypting. Such a tracer now vouches for nothing.
 
 ## What it costs
 
-Tracers and receipts are a byte longer. Two or more readers that begin together on a fast link share one megabyte for their first round trip, and then double it.
+[Slow and distant readers](bugs/slow-readers-held-up-near-ones.md) needed a second design. Tracers and receipts are a byte longer. Two or more readers that begin together on a fast link share one megabyte for their first round trip, and then double it.
 While links are full, a job that reads a sequence gets none of it ahead until it reads each file.
 
 The simulator's tests of shares sit near their bounds, and other seeds than CI's miss one by a few hundredths: 7 times in 10 seeds before, and 4 times in 8 after, among about 20 tests.
+When a path's own loss jumps from 15 to 30%, one seed in eight gets only 0.6 to 0.7 of the link for the next second or two.
