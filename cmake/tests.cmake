@@ -20,7 +20,8 @@ function(wick_test folder)
   if(folder IN_LIST simulated)
     set_property(TARGET ${folder}_test PROPERTY CROSSCOMPILING_EMULATOR chrt --idle 0)
   endif()
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900 COST 70)
+  # The limit only ends a hang. Under the sanitizers, the soak tests compute for 700 s on an idle core.
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 2400 COST 70)
 endfunction()
 
 wick_layer(test_support tests/support wick_admin GTest::gtest)
